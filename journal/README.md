@@ -121,6 +121,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Four of six, under a leader of our own](four-of-six.md)
 - [What four of six cannot bear](what-four-of-six-cannot-bear.md)
 - [An identity for each store](an-identity-for-each-store.md)
+- [One record of the members](one-record-of-the-members.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)
 - [An independent check of agents, rounds and group commit](a-check-of-agents-and-rounds.md)
@@ -692,6 +693,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A repeated `--replace-store` shut out the new machine](bugs/a-repeated-replacement-shut-out-the-successor.md)
 - [A repeated revocation said that it had failed](bugs/a-repeated-revocation-said-that-it-had-failed.md)
 - [A restore or a restart undid a revocation](bugs/a-restore-or-a-restart-undid-a-revocation.md)
+- [A revoked machine of a pool joined again](bugs/a-revoked-machine-of-a-pool-joined-again.md)
 - [A restore skipped the archives that only the farm had](bugs/a-restore-skipped-archives-that-only-the-farm-had.md)
 - [A search ended in the middle of a batch that had missed](bugs/a-search-ended-in-a-batch-with-a-miss.md)
 - [An operator could not fetch another team's job by a short id](bugs/a-short-id-was-sought-in-one-team.md)
@@ -710,7 +712,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`winnow tickets` did not pause after a write whose answer was lost](bugs/no-pause-followed-a-lost-answer.md)
 - [On five voters, old machines could acknowledge a blob that no store had](bugs/old-machines-fooled-five-voters.md)
 - [One version of a job has other keys after an upgrade](bugs/one-version-of-a-job-differs-across-an-upgrade.md)
-- [A trace is not found while its only copies are on paused old machines](bugs/paused-old-machines-make-a-trace-not-found.md)
+- [A trace was not found while its only copies were on paused old machines](bugs/paused-old-machines-make-a-trace-not-found.md)
 - [Sound copies stayed LOST after read errors had passed](bugs/sound-copies-stayed-lost.md)
 - [Text that is not UTF-8 ended a farm's command with status 70](bugs/text-that-is-not-utf-8-crashed-a-farms-command.md)
 - [`stores`, `backup` and `restore` passed though a replay's log was gone](bugs/the-files-of-a-slim-log-were-never-missed.md)

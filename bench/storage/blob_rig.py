@@ -20,7 +20,7 @@ from winnow.farm.operate.ports import claim_block
 from winnow.farm.service import tls_context
 from winnow.farm.storage.access.calls import Answer, Head, Reply
 from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.storage.blobs.remote import CallFailedError, RemoteStore, Stock
+from winnow.farm.storage.blobs.remote import CallFailedError, RemoteStore, Stock, remote_stores
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
 
@@ -73,8 +73,9 @@ class BlobRig:
                 self._servers[name] = subprocess.Popen(
                     [*command, "--dir", str(self.folder / name)], stderr=log
                 )
-        async with self.client() as blobs, asyncio.timeout(60):
-            while not set(names) <= set(await stocks_of(blobs)):
+        async with remote_stores(self.farm.coordinator.access) as stores, asyncio.timeout(60):
+            stores.learn(stores.members)  # the other stores may not know of these yet
+            while not set(names) <= set(await stocks_of(StoredBlobs(stores, 1))):
                 await asyncio.sleep(0.05)
 
     def signal(self, number: int, *names: str) -> None:

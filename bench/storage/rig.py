@@ -131,6 +131,7 @@ class Rig:
     async def reports(self) -> dict[str, Report]:
         access = self.farm.config().coordinator.access
         async with contextlib.aclosing(Caller(access)) as caller:
+            caller.learn(caller.members)  # so that no machine answers for its successor
             return await caller.reports(access.stores)
 
     async def leader(self) -> str:

@@ -1,11 +1,15 @@
-# A trace is not found while its only copies are on paused old machines
+# A trace was not found while its only copies were on paused old machines
 
-**How it showed.** Two stores were replaced as a third lost its disk, and both old machines were paused. Some traces got 404, and came back when those went on.
+**How it showed.** Two stores were replaced as a third lost its disk, and both old machines were paused. Some traces got 404, and came back when those went on. The stores called themselves whole meanwhile.
 
 **Found by** an independent attempt to break the fixes for replacing stores.
 
-**Cause.** A successor takes an old machine that has been silent for 5 s for one that is gone.
+**Cause.** A successor took an old machine that had been silent for 5 s for one that is gone.
 
-**Fix.** None. Most machines are replaced because they are gone, and to wait for the operator's word would keep the farm from saying of any blob that it is absent.
+**Fix.** Most machines are replaced because they are gone, so to wait for each would be of no use. But a blob can hide only if three stores are empty at once. A store that starts with an empty disk now notes that there, until it has refilled. If three have such a note, and one of them has an old machine, they answer "unavailable" and are not whole. That ends when an old machine has handed over its blobs, or all are declared erased (`blobs/refill.py`).
 
-**Test.** `tests/farm/storage/blobs/test_membership.py::test_no_blob_is_called_absent_while_its_old_machines_are_paused`, which is expected to fail.
+`configure` also counted only the replacements of one command, so three commands passed its check. It now counts every old machine that is not declared erased, as it did for voters.
+
+**Cost.** After three disks are lost at once, a farm with an old machine needs `--erased` before it is whole. So does a third replacement of stores that hold only blobs.
+
+**Test.** In `tests/farm/storage/blobs/test_membership.py`, `test_no_blob_is_called_absent_while_its_old_machines_are_paused` and the test after it. `tests/farm/operate/test_slips.py::test_three_commands_in_a_row_do_not_leave_three_old_machines`.

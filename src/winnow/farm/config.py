@@ -1,5 +1,6 @@
 """The farm's configuration: one file for each role, with only the secrets that the role needs."""
 
+import ipaddress
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -83,12 +84,13 @@ class Access(Struct, forbid_unknown_fields=True):
 
     @property
     def crowded_host(self) -> str | None:
-        """A machine with two stores, in a farm that was meant to survive the loss of any two.
+        """A machine with two stores, in a farm that is not all on one machine.
 
         Copies are placed by store, so that machine would hold two of some blobs' three.
         """
         hosts = [store.machine for store in self.stores]
-        if len({*hosts[: self.voter_count]}) < COPIES:
+        # A farm on one machine may use a second loopback address, to replace a store there.
+        if len({*hosts}) <= (2 if all(map(is_loopback, hosts)) else 1):
             return None
         return next((host for host in hosts if hosts.count(host) > 1), None)
 
@@ -236,6 +238,13 @@ Config = TypeVar("Config", bound=Struct)
 
 def majority_of(voter_count: int) -> int:
     return voter_count // 2 + 1
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def host_and_port(host: str, port: int) -> str:

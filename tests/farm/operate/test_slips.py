@@ -22,6 +22,14 @@ def test_three_stores_that_may_share_a_trace_are_not_replaced_at_once(tmp_path: 
     configure(tmp_path, *three[:2])
 
 
+def test_three_commands_in_a_row_do_not_leave_three_old_machines(tmp_path: Path) -> None:
+    new_farm([*"abcdefghi"]).save(tmp_path)
+    configure(tmp_path, "--replace-store=store1")
+    configure(tmp_path, "--replace-store=store8")
+    assert "only copies" in configure(tmp_path, "--replace-store=store9", status=2)
+    configure(tmp_path, "--replace-store=store9", "--erased=store8")
+
+
 @pytest.mark.parametrize("hosts", ["aabbcc", "aaabbb", "aabcde"])
 def test_a_new_farm_on_several_machines_has_one_store_on_each(hosts: str) -> None:
     with pytest.raises(BadInputError, match="has a store already"):
@@ -73,7 +81,6 @@ def test_up_tells_clients_of_a_farm_with_tls_whom_to_trust(
     assert f"WINNOW_CA_FILE={farm.config_folder}/authority.pem" in capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a farm on one machine")
 def test_an_existing_farm_with_three_stores_on_each_of_two_machines_is_crowded() -> None:
     access = new_farm([*"aaaaaa"]).store.access
     access.stores = (*access.stores[:3], *(replace(it, host="b") for it in access.stores[3:]))

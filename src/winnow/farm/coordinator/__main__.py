@@ -21,7 +21,6 @@ from winnow.farm.frontend.api.connections import GuardedProtocol
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
-from winnow.farm.storage.access.calls import as_in_use
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
@@ -67,8 +66,6 @@ class _Server(uvicorn.Server):
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
     listener = _listen(config, config_path, name)
-    if any(store.is_a_replacement for store in config.access.stores):
-        config.access = await as_in_use(config.access)
     async with connect(config.access, folder) as storage:
         coordinator = Coordinator(
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine

@@ -1,7 +1,6 @@
 """Makes and changes a farm's configuration: addresses, secrets and certificates."""
 
 import collections
-import ipaddress
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -49,7 +48,7 @@ class Farm(Struct):
         """Whether no node calls or listens at an address that another machine could reach."""
         hosts = self._store_hosts | {each.host for each in self.coordinator.coordinators}
         hosts |= {role.listen for role in (self.store, self.coordinator) if role.listen}
-        return all(map(_is_loopback, hosts))
+        return all(map(config.is_loopback, hosts))
 
     @property
     def has_its_own_authority(self) -> bool:
@@ -278,13 +277,6 @@ def _require_a_machine_each(new: Iterable[config.StoreAddress], stores: store_li
             f"{host} has a store already. With a second, it would hold two of the three copies of"
             " some traces (name another machine, or give that store a larger disk)"
         )
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _secret() -> str:

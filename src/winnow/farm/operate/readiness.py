@@ -8,6 +8,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 import httpx
+from msgspec.structs import replace
 
 from winnow.farm.config import Access
 from winnow.farm.operate.local import LocalFarm, Node
@@ -34,10 +35,12 @@ class NotReadyError(Exception):
 async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
     """Polls the stores until all serve and lack no data, or the time is up.
 
-    Returns their last reports.
+    Returns their last reports. It also waits for the machines that the file has yet to bring in.
     """
     deadline_s = time.monotonic() + max(wait_s, LEAST_WAIT_S)
     async with contextlib.aclosing(Caller(access)) as caller:
+        caller.learn(Members.of(access))
+        caller.declared_sole = access.sole
         while True:
             reports = await caller.reports(caller.access.stores)
             is_hopeless = any(report.detail == OTHER_RELEASE for report in reports.values())
@@ -47,8 +50,14 @@ async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
 
 
 def as_reported(access: Access, reports: Mapping[str, Report]) -> Access:
-    """Adds the replacements and additions that the stores know of, and this file does not."""
-    lists = (report.members for report in reports.values())
+    """Adds the changes that the stores know of, and this file does not.
+
+    A zone that has no revision stays, unless `winnow configure` has set a later one.
+    """
+    stores = tuple(
+        replace(it, zone_revision=it.zone_revision or 2) for it in access.stores if it.zone
+    )
+    lists = (Members(stores), *(report.members for report in reports.values()))
     return functools.reduce(Members.merged_with, lists, Members.of(access)).applied_to(access)
 
 
@@ -103,6 +112,7 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
         contextlib.aclosing(Caller(access)) as caller,
         httpx.AsyncClient(verify=trust, trust_env=False, timeout=2) as http,
     ):
+        caller.learn(Members.of(access))
         while True:
             await asyncio.sleep(0.15)
             nodes = [node for node in farm.nodes() if node.name in {each.name for each in wanted}]

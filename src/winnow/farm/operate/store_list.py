@@ -1,6 +1,7 @@
 """Makes and changes a configuration's list of stores: their names, ports, zones and identities."""
 
 import itertools
+import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -36,7 +37,7 @@ def with_more(stores: Stores, hosts: Sequence[str], first_port: int) -> Stores:
         ports = _free_ports(stores, host, first_port)
         zones_there = Counter(store.zone for store in stores if store.host == host)
         zone = min(zones_there, key=zones_there.__getitem__, default="")
-        added = StoreAddress(f"store{len(stores) + 1}", host, *ports, zone=zone)
+        added = _in_zone(StoreAddress(f"store{len(stores) + 1}", host, *ports), zone)
         stores = (*stores, structs.replace(with_a_new_identity(added), is_a_replacement=False))
     return stores
 
@@ -79,16 +80,17 @@ def require_few_old_machines(members: Members) -> None:
 
 
 def require_a_copy_to_stay(before: Members, after: Members) -> None:
-    """Refuses to shut out so many machines at once that they may have all the copies of a blob.
+    """Refuses a replacement after which old machines may have all the copies of a blob.
 
-    Those that are declared erased do not count, since they have nothing left to give.
+    The files do not show whether an earlier replacement has ended. So each old machine counts until
+    it is declared erased, and has nothing left to give.
     """
-    left = {store.identity for store in before.stores} | {*after.sole}
-    names = [it.name for it in after.stores if it.is_a_replacement and it.identity not in left]
-    if len(names) >= COPIES:
+    old = [store for store in after.stores if after.has_an_old_machine(store)]
+    if len(old) >= COPIES and not all(before.includes(store.identity) for store in old):
         raise BadInputError(
-            f"{', '.join(names)} may have the only copies of some traces, which would be lost"
-            " (replace two at most, and wait until `winnow stores` exits with 0 before the next)"
+            f"the old machines of {', '.join(store.name for store in old)} may have the only copies"
+            " of some traces (replace two at most; once `winnow stores` exits with 0, erase their"
+            " old machines, and say so with --erased)"
         )
 
 
@@ -105,10 +107,14 @@ def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
 
 
 def _in_zone(store: StoreAddress, zone: str | None) -> StoreAddress:
-    """The same zone gets a new revision too, since other files may differ from this one."""
+    """The revision is the time, so that the later command wins even from an old copy of the files.
+
+    The same zone gets a new one too, since the stores' record may differ from this file.
+    """
     if not zone:
         return store
-    return structs.replace(store, zone=zone, zone_revision=store.zone_revision + 1)
+    revision = max(store.zone_revision + 1, int(time.time()))
+    return structs.replace(store, zone=zone, zone_revision=revision)
 
 
 def _free_ports(stores: Stores, host: str, first_port: int) -> tuple[int, int, int, int]:

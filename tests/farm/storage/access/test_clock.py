@@ -28,6 +28,7 @@ OWN_CLOCKS = {
     "storage/ledger/voter.py": "so does one that is fenced for an operator's word",
     "storage/blobs/folder.py": "it dates tombstones, and either store's clock can keep a copy",
     "machines/keys.py": "`winnow configure` dates a key, and has no farm to ask",
+    "operate/store_list.py": "it dates zones too, and never before their last revision",
     "operate/certificates.py": "a certificate lasts ten years",
     "operate/folder_storage.py": "there is only one machine",
     "frontend/web/html.py": "a page says how long ago something was",

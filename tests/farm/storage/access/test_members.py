@@ -1,12 +1,14 @@
 import itertools
+import time
 from functools import reduce
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.farm.config import StoreAddress
+from winnow.farm.config import Access, StoreAddress
 from winnow.farm.operate.store_list import with_zones
 from winnow.farm.storage.access.members import (
+    HeardMembers,
     Members,
     save_members,
     saved_members,
@@ -45,9 +47,19 @@ def test_a_damaged_list_of_stores_is_taken_for_no_list(tmp_path: Path) -> None:
         assert saved_members(tmp_path, "farm") == Members()
 
 
-def test_an_old_disk_does_not_take_back_a_zone_that_has_no_revision() -> None:
-    corrected, old = (Members((replace(STORES[0], zone=zone),)) for zone in ("a", "rack1"))
-    assert corrected.merged_with(old) == corrected
-    assert old.merged_with(corrected, takes_their_zones=True) == corrected
-    repeated = Members(with_zones(corrected.stores, {"store1": "a"}))
-    assert old.merged_with(repeated) == repeated
+def test_two_zones_of_one_revision_merge_to_the_same_at_every_node() -> None:
+    one, other = (Members((replace(STORES[0], zone=zone),)) for zone in ("a", "rack1"))
+    assert one.merged_with(other) == other.merged_with(one)
+
+
+def test_the_later_command_sets_a_zone_even_in_an_old_copy_of_the_files() -> None:
+    current = Members((replace(STORES[0], zone="rack1", zone_revision=int(time.time()) - 1),))
+    corrected = Members(with_zones(STORES[:1], {"store1": "a"}))
+    assert current.merged_with(corrected) == corrected
+
+
+def test_a_file_counts_only_until_a_store_has_answered() -> None:
+    listed = Members((SUCCESSOR, *(replace(it, host="c", zone="z") for it in STORES[1:])), 6)
+    heard = HeardMembers(listed.applied_to(Access("farm", (), "worker", "")))
+    assert heard.add(Members()) == listed
+    assert heard.add(FIVE) == Members((STORES[0], *(replace(it, host="c") for it in STORES[1:5])))

@@ -15,7 +15,8 @@ from tests.farm.storage.blobs.test_wholeness import Peer, complaints, until_it_s
 from winnow.farm.config import COPIES
 from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.storage.access.members import Members, save_members
-from winnow.farm.storage.blobs.handover import WORD_LASTS_S, hand_over
+from winnow.farm.storage.blobs.client import StoredBlobs
+from winnow.farm.storage.blobs.handover import WORD_LASTS_S, announce_the_end, hand_over
 from winnow.farm.storage.blobs.placement import homes_of
 from winnow.farm.storage.blobs.remote import remote_stores
 from winnow.trace.hashing import blob_id
@@ -134,7 +135,6 @@ async def test_a_store_is_not_whole_by_a_comparison_under_earlier_zones(rig: Blo
     assert all((await complaints(rig)).values())
 
 
-@pytest.mark.xfail(strict=True, raises=NoSuchBlobError, reason="it looks like one that is gone")
 async def test_no_blob_is_called_absent_while_its_old_machines_are_paused(rig: BlobRig) -> None:
     data = a_trace_for(rig, *SIX[:3])
     rig.signal(signal.SIGSTOP, *SIX[:3])
@@ -145,3 +145,41 @@ async def test_no_blob_is_called_absent_while_its_old_machines_are_paused(rig: B
         await asyncio.sleep(WORD_LASTS_S)
         with contextlib.suppress(TimeoutError):
             await patiently(lambda: blobs.get(blob_id(data)), 30)
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+async def test_three_empty_stores_wait_for_word_of_an_old_machine_even_after_a_restart(
+    rig: BlobRig, is_erased: bool
+) -> None:
+    await until_it_says(rig, "", *SIX)
+    rig.kill(*SIX[:3])
+    async with replacing(rig, SIX[:1], told=SIX[3:]) as new, new.client() as blobs:
+        await new.start(*SIX[:3])
+        await until_it_says(new, "some blobs may be only on the old machine", *SIX[:3])
+        await blobs.put(a_trace_for(rig, "store1"))
+        new.kill("store1")
+        await new.start("store1")
+        await until_it_says(new, "some blobs may be only on the old machine", *SIX[:3])
+        if is_erased:
+            new.farm.note_erased("store1")
+            access = new.farm.store.access
+            save_members(new.folder / "store1", access.farm_id, Members.of(access))
+        else:
+            async with remote_stores(new.farm.store.access) as stores:
+                await announce_the_end("store1", stores)
+        await until_it_says(new, "", *SIX)
+        with pytest.raises(NoSuchBlobError):
+            await patiently(lambda: blobs.get(blob_id(b"never saved")))
+
+
+async def test_no_copy_counts_under_a_record_that_no_quorum_of_the_voters_has(rig: BlobRig) -> None:
+    rig.add_store()
+    await rig.start("store7")
+    async with remote_stores(access := rig.farm.store.access) as stores:
+        await stores[6].ask_for_members()
+        blobs = StoredBlobs(stores, COPIES)
+        with pytest.raises(UnavailableError, match="has not heard"):
+            await blobs.put(a_trace_for(rig, "store7"))
+        for name in SIX[:4]:
+            save_members(rig.folder / name, access.farm_id, Members.of(access))
+        await blobs.put(a_trace_for(rig, "store7"))

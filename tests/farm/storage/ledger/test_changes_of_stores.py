@@ -8,12 +8,14 @@ from pathlib import Path
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, until
 from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
 from winnow.farm.operate.backup import back_up
 from winnow.farm.operate.configure import LOOPBACK
 from winnow.farm.operate.local import Node
+from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.blobs.placement import homes_of
@@ -77,6 +79,61 @@ async def test_a_new_file_replaces_no_store_until_a_store_is_started_with_it(
     async with connect_blobs(before) as blobs:
         await patiently(lambda: blobs.listing("0"))
         assert blobs.members == Members.of(before)
+
+
+async def test_only_a_machine_that_a_change_brings_in_enters_it_in_the_record(six: Rig) -> None:
+    await six.whole(*six.stores)
+    names, before = six.stores, six.farm.config().coordinator.access
+    config = six.farm.config()
+    config.add_stores([LOOPBACK])
+    config.replace_store("store1", "127.0.0.2")
+    config.store.listen = LOOPBACK
+    config.save(six.farm.config_folder)
+    await six.kill("store1", "store3")
+    six.start("store1", "store3")
+    await until(
+        lambda: "does not lead to this machine" in six.farm.log_of("store1").read_text(), 60
+    )
+    six.reconfigure(stores=before.stores)
+    reports = await six.wait_for(lambda report: report.is_serving, *names[1:], timeout_s=60)
+    assert {report.members for report in reports.values()} == {Members.of(before)}
+
+
+async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_they_started(
+    six: Rig, tmp_path: Path
+) -> None:
+    await six.whole(*six.stores)
+    config = six.farm.config()
+    record = Members.of(config.store.access)
+    config.add_stores([LOOPBACK])
+    for name in ("store1", "store2"):
+        config.replace_store(name, "127.0.0.2")
+    config.set_zones({"store3": "a", "store4": "c"})
+    await six.kill(*six.stores)
+    async with (
+        connect(config.coordinator.access, tmp_path / "coordinator") as coordinator,
+        connect_blobs(config.new_worker_access()) as worker,
+    ):
+        six.start(*six.stores[:5])
+        await patiently(coordinator.require_writable, 60)
+        await until(lambda: not coordinator.health().refusal, 60)
+        await patiently(lambda: worker.put(b"a trace"), 60)
+        assert worker.members == coordinator.blobs.members == coordinator.caller.members == record
+
+
+async def test_stores_whose_files_have_different_zones_of_no_revision_agree(six: Rig) -> None:
+    await six.kill(*six.stores)
+    six.wipe(*six.stores)
+    stores = [replace(it, zone_revision=0) for it in six.farm.config().store.access.stores]
+    six.reconfigure(stores=tuple(replace(store, zone="rack1") for store in stores))
+    six.start(*six.stores[:3])
+    await six.wait_for(lambda _: True, *six.stores[:3])
+    six.reconfigure(stores=tuple(stores))
+    six.start(*six.stores[3:])
+    own = ["rack1"] * 3 + [store.zone for store in stores[3:]]
+    await six.wait_for(
+        lambda report: [it.zone for it in report.members.stores] == own, *six.stores, timeout_s=60
+    )
 
 
 async def test_a_store_that_is_added_in_an_old_copy_of_the_configuration_ousts_none(

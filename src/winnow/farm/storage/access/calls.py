@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
@@ -14,7 +13,7 @@ from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
 from winnow.farm.storage.access.interface import StoreError, UnavailableError, UnknownOutcomeError
-from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.access.members import HeardMembers, Members
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS, WebSocketPool
 from winnow.farm.tasks import AnyCoroutine, never_ending
 
@@ -199,10 +198,13 @@ class Caller:
     """An HTTP client for the port on which stores serve the farm's replicated log."""
 
     def __init__(self, access: Access) -> None:
-        # These two follow what the stores report, so they may be ahead of the configuration.
+        # These two follow what the stores report, whatever the configuration says.
         self.access = access
         self.members = Members.of(access)
         self.is_a_store = False  # no other caller's list is sent to the stores
+        self.declared_sole: tuple[str, ...] = ()  # `winnow stores` passes on the operator's word
+        self._heard = HeardMembers(access)
+        self._last_heard = Members()
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=trust),
@@ -219,8 +221,8 @@ class Caller:
         await self._session.close()
 
     def learn(self, members: Members) -> None:
-        if members != self.members:
-            self.members = self.members.merged_with(members)
+        if (members.stores or members.sole) and members != self._last_heard:
+            self.members, self._last_heard = self._heard.add(members), members
             self.access = self.members.applied_to(self.access)
 
     async def for_each_store(self, duty: Callable[[str], AnyCoroutine]) -> None:
@@ -251,7 +253,7 @@ class Caller:
         Gives None if it does not answer, or if the machine that answers has been replaced. A store
         of another protocol is reported as waiting, with that as the reason.
         """
-        told = self.members if self.is_a_store else Members(sole=self.members.sole)
+        told = self.members if self.is_a_store else Members(sole=self.declared_sole)
         try:
             report = await self.ask(store, "report", told, Report, REPORT_S)
         except StoreError:
@@ -259,7 +261,10 @@ class Caller:
         if report.protocol != PROTOCOL:
             return Report(store.name, "waiting", OTHER_RELEASE, report.free_bytes, is_unread=True)
         self.learn(report.members)
-        return report if report.identity == self.members.named(store.name).identity else None
+        return report if report.identity == self._in_place_of(store).identity else None
+
+    def _in_place_of(self, store: StoreAddress) -> StoreAddress:
+        return next((each for each in self.members.stores if each.name == store.name), store)
 
     async def reports(self, stores: Sequence[StoreAddress]) -> dict[str, Report]:
         """Asks these stores how they are, and gives the reports of those that answer, by name.
@@ -272,7 +277,7 @@ class Caller:
             held_up = asyncio.create_task(_until_held_up())
             try:
                 reports = await asyncio.gather(*map(self.report, stores))
-                asked, stores = list(stores), [self.members.named(each.name) for each in stores]
+                asked, stores = list(stores), [*map(self._in_place_of, stores)]
                 if None not in reports or (asked == stores and not held_up.done()):
                     break
             finally:
@@ -321,15 +326,11 @@ async def members_in_use(access: Access) -> Members:
     It is empty if none of them answers. A machine that the file lists too keeps its address.
     """
     async with contextlib.aclosing(Caller(access)) as caller:
-        lists = [report.members for report in (await caller.reports(access.voters)).values()]
-    theirs = functools.reduce(Members.merged_with, lists, Members())
-    ours = {store.identity: store for store in caller.members.stores}
-    stores = tuple(ours.get(store.identity, store) for store in theirs.stores)
-    return msgspec.structs.replace(theirs, stores=stores)
+        return caller.members if await caller.reports(access.voters) else Members()
 
 
 async def as_in_use(access: Access) -> Access:
-    """Leaves out the file's changes to the stores, if no store has been started with them yet."""
+    """Leaves out the file's changes to the stores, if they are not in the stores' record yet."""
     members = await members_in_use(access)
     return members.applied_to(access) if members.stores else access
 

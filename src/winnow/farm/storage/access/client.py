@@ -33,7 +33,8 @@ class ReplicatedStorage:
         self.blobs = blobs
         blobs.unix_s = self.ledger.unix_s
         self.bus = StoreBus(caller.access)
-        self.bus.voters = lambda: caller.members.merged_with(blobs.members).voters
+        # A worker may not ask for reports, so it hears of changes only from the blob servers.
+        self.bus.voters = lambda: (caller if caller.access.ledger_secret else blobs).members.voters
         self._bases: list[int] = []
 
     def health(self) -> Health:

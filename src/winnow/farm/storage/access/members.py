@@ -1,15 +1,21 @@
-"""Which machines are a farm's stores, and how every node comes to know that.
+"""The record of a farm's stores and their zones, which the stores keep and every node goes by.
 
-A configuration file may be out of date, so nodes tell each other what they know. Two lists are
-merged by taking the later incarnation and zone of each store, and the higher number of voters:
+    `winnow configure`                       writes a change into the files
+    a machine that the change brings in      enters it in the record, as it starts (ledger/place.py)
+    a quorum of the voters                   commit it: blobs count only under a record that they
+                                             all have (blobs/membership.py), and new voters only in
+                                             an epoch that they have started (ledger/epochs.py)
 
-    a coordinator's file   store2 is incarnation 0 at host a   five voters
-    a store's report       store2 is incarnation 1 at host b   six voters
-    merged                 store2 is incarnation 1 at host b   six voters
+To any other node, the list in its file only says where to ask for the record.
 
-So knowledge only grows, in whatever order it arrives, and an old file or disk takes nothing back.
-Stores take lists only from each other, so a change begins when one is started with the new file.
-The stores commit a new list by starting an epoch with it (see storage/ledger/epochs.py).
+A store may have missed a change, or have been given an old disk. So of two versions, the later
+incarnation and zone of each store count, and the higher number of voters:
+
+    store3's disk      store2 is incarnation 0 at host a   five voters
+    store4's report    store2 is incarnation 1 at host b   six voters
+    merged             store2 is incarnation 1 at host b   six voters
+
+The result is the same in whatever order they arrive, and nothing is ever taken back.
 """
 
 import contextlib
@@ -55,8 +61,10 @@ class Members(Struct, frozen=True):
     @property
     def with_old_machines(self) -> list[str]:
         """The voters that have been replaced, and of which an old machine may still come back."""
-        replacements = (store for store in self.voters if store.is_a_replacement)
-        return [store.name for store in replacements if store.identity not in self.sole]
+        return [store.name for store in self.voters if self.has_an_old_machine(store)]
+
+    def has_an_old_machine(self, store: StoreAddress) -> bool:
+        return store.is_a_replacement and store.identity not in self.sole
 
     def lists(self, store: StoreAddress) -> bool:
         """Whether this very machine is a voter, and not another that was given its identity."""
@@ -69,20 +77,15 @@ class Members(Struct, frozen=True):
     def includes(self, identity: str) -> bool:
         return any(store.identity == identity for store in self.stores)
 
-    def merged_with(self, other: "Members", takes_their_zones: bool = False) -> "Members":
-        """Adds what `other` knows. A machine that both list keeps the address that it has here.
-
-        Where two zones have the same revision, nothing tells which is the later. The one here then
-        stays, unless there is none or `takes_their_zones` is set.
-        """
+    def merged_with(self, other: "Members") -> "Members":
+        """Adds what `other` knows. A machine that both list keeps the address that it has here."""
         stores = {store.name: store for store in self.stores}
         for theirs in other.stores:
             ours = stores.setdefault(theirs.name, theirs)
             if (theirs.incarnation, theirs.key) > (ours.incarnation, ours.key):
                 stores[theirs.name] = theirs
             elif theirs.identity == ours.identity:
-                both = (theirs, ours) if takes_their_zones else (ours, theirs)
-                later = max(both, key=lambda store: (store.zone_revision, bool(store.zone)))
+                later = max(ours, theirs, key=lambda store: (store.zone_revision, store.zone))
                 stores[ours.name] = structs.replace(
                     ours, zone=later.zone, zone_revision=later.zone_revision
                 )
@@ -107,8 +110,32 @@ class Members(Struct, frozen=True):
         )
         return structs.replace(self, stores=tuple(stores))
 
+    def at_the_addresses_in(self, listed: "Members") -> "Members":
+        """Two nodes may reach one machine by different addresses, so each keeps its file's."""
+        addresses = {store.identity: store for store in listed.stores}
+        stores = (
+            structs.replace(
+                addresses.get(it.identity, it), zone=it.zone, zone_revision=it.zone_revision
+            )
+            for it in self.stores
+        )
+        return structs.replace(self, stores=tuple(stores))
+
     def applied_to(self, access: Access) -> Access:
         return structs.replace(access, **structs.asdict(self))
+
+
+class HeardMembers:
+    """The record, as far as one node has heard it from the stores."""
+
+    def __init__(self, access: Access) -> None:
+        self._listed = Members.of(access)
+        self._heard = Members()
+
+    def add(self, members: Members) -> Members:
+        """Gives what the node is to go by now. That is its file only until it has heard a list."""
+        self._heard = self._heard.merged_with(members)
+        return self._heard.at_the_addresses_in(self._listed) if self._heard.stores else self._listed
 
 
 def with_a_new_identity(store: StoreAddress) -> StoreAddress:

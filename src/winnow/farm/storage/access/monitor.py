@@ -150,8 +150,10 @@ class StoreMonitor:
 
     async def _keep_asking(self, name: str) -> None:
         while True:
-            store, asked_s = self._caller.members.named(name), time.monotonic()
-            if (report := await self._caller.report(store)) is not None:
+            # A store that only the file lists is not asked until the others know of it.
+            store = next((it for it in self._caller.members.stores if it.name == name), None)
+            asked_s = time.monotonic()
+            if store and (report := await self._caller.report(store)) is not None:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:
                     self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())

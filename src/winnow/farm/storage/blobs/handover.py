@@ -6,7 +6,7 @@ which the present stores have fewer than three, as any client would. It needs no
 and its old configuration, so this also works if it is started again much later.
 
 Until it has finished, it keeps telling its successor so. The successor is not whole meanwhile, and
-does not say of any blob that it has no copy.
+does not say of any blob that it has no copy. refill.py covers the time while it is not running.
 """
 
 import asyncio
@@ -50,6 +50,15 @@ async def hand_over(name: str, folder: BlobFolder, stores: KnownStores) -> None:
     for unread, error in folder.unusable.items():
         logger.error("it cannot hand over what is in blobs/%s: %s", unread, error)
     logger.info("it has handed over its blobs")
+
+
+async def announce_the_end(name: str, stores: KnownStores) -> None:
+    """Returns once the successor knows that all which this store ever had is safe."""
+    (successor,) = (store for store in stores if store.name == name)
+    while True:
+        with contextlib.suppress(CallFailedError):
+            return await successor.announce_a_handover(has_ended=True)
+        await asyncio.sleep(RETRY_S)
 
 
 async def _keep_telling(name: str, stores: KnownStores) -> None:

@@ -4,11 +4,12 @@ Say that store1 has been replaced, and that its old machine comes back with a co
 old configuration. That coordinator saves a trace on the old machine, store2 and store3. Nobody will
 ever look for it on the old machine, so the farm would have only two copies.
 
-A quorum of the voters has saved each list of the stores that was committed, and any two quorums
-overlap. So work on blobs counts only once a quorum of the voters have answered since it began, and
-it is done again if their answers have changed the caller's list.
+So work on blobs counts only once a quorum of the voters, asked since it began, have answered with
+the very record of members and zones by which it was done. Any two quorums overlap, so no work
+counts under an earlier record after that. It is done again if their answers change the record.
 """
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -16,11 +17,13 @@ from pathlib import Path
 from winnow.farm.storage.access.interface import StoreError, UnavailableError
 from winnow.farm.storage.access.members import Members, saved_members
 from winnow.farm.storage.blobs.hedging import Answer, TooFewAnswersError, first_answers
-from winnow.farm.storage.blobs.remote import KnownStores, RemoteStore
+from winnow.farm.storage.blobs.remote import CallFailedError, KnownStores, RemoteStore
 
 # The launcher's list of the stores, for a blob server that it starts. The configuration file may
 # have been changed since the launcher read it, and that must not take effect by accident.
 MEMBERS_VARIABLE = "WINNOW_STORE_MEMBERS"
+# A voter that has not heard of a change is given this long. Stores tell each other every second.
+AGREE_WITHIN_S = 3.0
 
 
 async def on_the_present_stores(
@@ -57,10 +60,20 @@ async def vouched_for(
 
 async def _hear_a_quorum(stores: KnownStores, since_s: float) -> None:
     voters, quorum = stores[: stores.members.voter_count], stores.members.quorum
-    unheard = [store for store in voters if store.heard_s < since_s]
+    unheard = [store for store in voters if store.agreed_s < since_s]
+    deadline_s = time.monotonic() + AGREE_WITHIN_S
+
+    async def hear(store: RemoteStore) -> None:
+        await store.ask_for_members()
+        while store.agreed_s < since_s:
+            if time.monotonic() > deadline_s:
+                raise CallFailedError(store.name, "it has not heard that the stores have changed")
+            await asyncio.sleep(0.1)
+            await store.ask_for_members()
+
     if (wanted := quorum - len(voters) + len(unheard)) > 0:
         try:
-            await first_answers(unheard, RemoteStore.ask_for_members, wanted)
+            await first_answers(unheard, hear, wanted)
         except TooFewAnswersError as error:
             raise UnavailableError(
                 f"no storage quorum: fewer than {quorum} of the voters answer ({error})"
@@ -74,6 +87,7 @@ def following_the_launcher(
 
     That list includes what the store's launcher has saved in `folder` up to the moment of the call.
     """
+    stores.learn(stores.members)  # which the launcher has handed to it
 
     def members() -> Members:
         if (saved := saved_members(folder, farm_id)) != stores.members:

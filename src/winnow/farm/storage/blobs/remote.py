@@ -1,8 +1,8 @@
 """A client for one store's blob server, with one method for each of its HTTP calls.
 
-A caller's configuration may be out of date. If an answer shows that the store has another list of
-the farm's stores, the caller first fetches that list and merges it into its own. So it follows
-replacements and additions, and the answer of a machine that was replaced counts as none.
+A caller goes by the stores' record of the members (see access/members.py). If an answer shows that
+the store has another version of it, the caller first fetches that. So it follows replacements and
+additions, and the answer of a machine that was replaced counts as none.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
-from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.access.members import HeardMembers, Members
 from winnow.farm.storage.blobs.sealed import Key
 from winnow.trace.hashing import CHUNK_BYTES, digest
 
@@ -102,6 +102,8 @@ class Stock(Struct, frozen=True):
     # A folder or a file that it cannot use, or why it cannot write to the bucket, with the error.
     fault: str = ""
     awaits_a_handover: bool = False  # from the machine that it has replaced (see handover.py)
+    is_refilling: bool = False  # it began with an empty disk (see refill.py)
+    awaited: tuple[str, ...] = ()  # the stores whose old machines may have a blob's only copies
     zones: dict[str, str] = {}  # by store, as they were in its last comparison
     write_error: str = ""  # why it cannot make a file on its disk
 
@@ -124,8 +126,8 @@ class RemoteStore:
 
     def point_at(self, address: StoreAddress) -> None:
         self.zone = address.zone
-        # When the latest call that it has answered was sent, by the monotonic clock.
-        self.heard_s = -math.inf
+        # When the latest call was sent that it answered with the caller's record of the members.
+        self.agreed_s = -math.inf
         # The name is in the path, so that one server at two addresses cannot count as two copies.
         place = host_and_port(address.host, address.blob_port)
         self._url = f"{self._known.scheme}://{place}/{address.name}"
@@ -207,8 +209,9 @@ class RemoteStore:
         async with self._call("GET", "members") as response:
             await response.read()
 
-    async def announce_a_handover(self) -> None:
-        async with self._call("POST", "handover", timeout=aiohttp.ClientTimeout(STOCK_S)):
+    async def announce_a_handover(self, has_ended: bool = False) -> None:
+        path = "handover?ended" if has_ended else "handover"
+        async with self._call("POST", path, timeout=aiohttp.ClientTimeout(STOCK_S)):
             pass
 
     async def echo(self) -> None:
@@ -263,7 +266,8 @@ class RemoteStore:
             async with self._known.http.request(method, f"{url}/{path}", **options) as response:
                 if response.status != HTTPStatus.FORBIDDEN:
                     await self._require_a_member(url, response.headers)
-                    self.heard_s = max(self.heard_s, sent_s)
+                    if response.headers[MEMBERS_HEADER] == self._known.members_hash:
+                        self.agreed_s = max(self.agreed_s, sent_s)
                 if response.status != HTTPStatus.OK:
                     raise CallFailedError(self.name, await response.text(), response.status)
                 yield response
@@ -275,7 +279,10 @@ class RemoteStore:
         """Learns what the machine that has answered knows, and fails if it is not this store."""
         if (theirs := headers.get(MEMBERS_HEADER)) is None:
             raise CallFailedError(self.name, "what answers there is no store of this release")
-        if theirs not in (self._known.members_hash, self._members_hash):
+        if theirs == self._known.members_hash != self._members_hash:
+            self._known.learn(self._known.members)  # so far that may have been only the file's list
+            self._members_hash = theirs
+        elif theirs != self._members_hash:
             async with self._known.http.get(f"{url}/members", raise_for_status=True) as response:
                 self._known.learn(msgspec.json.decode(await response.read(), type=Members))
             self._members_hash = theirs
@@ -284,11 +291,11 @@ class RemoteStore:
 
 
 class KnownStores(list[RemoteStore]):
-    """A client for each of the farm's stores. The list grows if a store is added."""
+    """A client for each of the farm's stores. The list follows their record of the members."""
 
     def __init__(self, access: Access, http: aiohttp.ClientSession) -> None:
         self.http = http
-        self._is_a_store = access.role == "store"
+        self._heard = HeardMembers(access)
         self.scheme = "https" if access.authority else "http"
         self.members = Members.of(access)
         self.members_hash = hash_of(self.members)
@@ -296,8 +303,9 @@ class KnownStores(list[RemoteStore]):
 
     def learn(self, members: Members) -> None:
         before = self.members
-        self.members = before.merged_with(members, takes_their_zones=not self._is_a_store)
+        self.members = self._heard.add(members)
         self.members_hash = hash_of(self.members)
+        del self[len(self.members.stores) :]
         for index, address in enumerate(self.members.stores):
             if index == len(self):
                 self.append(RemoteStore(self, address))

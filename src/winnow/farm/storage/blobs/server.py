@@ -37,6 +37,7 @@ from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.folder import BlobFolder, WasDeletedError
 from winnow.farm.storage.blobs.handover import WORD_LASTS_S
 from winnow.farm.storage.blobs.membership import MEMBERS_VARIABLE, following_the_launcher
+from winnow.farm.storage.blobs.refill import Refill
 from winnow.farm.storage.blobs.remote import (
     ECHO_BYTES,
     IDENTITY_HEADER,
@@ -48,7 +49,7 @@ from winnow.farm.storage.blobs.remote import (
 )
 from winnow.farm.storage.blobs.repair import Repairer
 from winnow.farm.storage.blobs.sealed import Key, WrongBytesError, checked, joined
-from winnow.farm.tasks import keep_running
+from winnow.farm.tasks import AnyCoroutine, keep_running
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest
 
@@ -90,6 +91,7 @@ class BlobServer:
         quotas: DiskQuotas | None = None,
     ) -> None:
         self.repairer: Repairer | None = None
+        self.refill: Refill | None = None
         self.members: Callable[[], Members] = partial(Members.of, config.access)
         self._identity = self.members().named(name).identity
         self._config = config
@@ -104,6 +106,8 @@ class BlobServer:
 
     @property
     def _awaits_a_handover(self) -> bool:
+        if self.refill is not None and self.refill.may_miss_blobs(self.members()):
+            return True
         return time.monotonic() < self._handover_until_s
 
     def application(self) -> web.Application:
@@ -144,7 +148,7 @@ class BlobServer:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
             if isinstance(error, NoSuchBlobError) and self._awaits_a_handover:
-                raise web.HTTPServiceUnavailable(text="its old machine may have a copy") from None
+                raise web.HTTPServiceUnavailable(text="an old machine may have a copy") from None
             status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
             return web.Response(status=status, text=str(error))
 
@@ -155,8 +159,10 @@ class BlobServer:
     async def _list_members(self, _: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(self.members()))
 
-    async def _note_a_handover(self, _: web.Request) -> web.Response:
+    async def _note_a_handover(self, request: web.Request) -> web.Response:
         self._handover_until_s = time.monotonic() + WORD_LASTS_S
+        if "ended" in request.query and self.refill is not None:
+            self.refill.end()
         return web.Response()
 
     def _machine_of(self, request: web.Request) -> str | None:
@@ -311,6 +317,8 @@ class BlobServer:
                 lost=sum(self.repairer.lost.values()),
                 is_checked=self.repairer.is_checked,
             )
+        if self.refill is not None and self.refill.is_under_way:
+            stock = msgspec.structs.replace(stock, is_refilling=True, awaited=self.refill.awaited)
         return web.Response(body=msgspec.json.encode(stock))
 
 
@@ -350,18 +358,22 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     gatekeeper, quotas = Gatekeeper(config.access, address), DiskQuotas(folder / "quotas")
     async with contextlib.AsyncExitStack() as stack:
         stores = await stack.enter_async_context(remote_stores(config.access))
+        members = following_the_launcher(stores, folder, config.access.farm_id)
+        upkeep: list[Callable[[], AnyCoroutine]]
         if config.bucket is None:
+            refill = Refill(folder / "blobs")
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
             server = BlobServer(config, name, copies, gatekeeper, quotas)
-            server.repairer = Repairer(name, copies, stores)
-            upkeep = [server.repairer.keep_whole, copies.keep_trying_to_write]
+            server.repairer = repairer = Repairer(name, copies, stores)
+            server.refill = refill
+            upkeep = [repairer.keep_whole, copies.keep_trying_to_write]
+            upkeep.append(partial(refill.run, stores, members, lambda: repairer.is_checked))
         else:
             from winnow.farm.storage.blobs.bucket import BlobBucket  # its library takes 16 MB
 
             bucket = BlobBucket(config.bucket)
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
             upkeep = [partial(bucket.keep_trying_to_write, name)]
-        members = following_the_launcher(stores, folder, config.access.farm_id)
         server.members = gatekeeper.members = members
         runner = web.AppRunner(
             server.application(),

@@ -19,8 +19,9 @@ import msgspec
 from winnow.farm.config import Access
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.folder import BlobFolder
-from winnow.farm.storage.blobs.handover import hand_over
+from winnow.farm.storage.blobs.handover import announce_the_end, hand_over
 from winnow.farm.storage.blobs.membership import MEMBERS_VARIABLE
+from winnow.farm.storage.blobs.refill import Refill
 from winnow.farm.storage.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.storage.ledger.watchdog import STUCK_S, child, work_of
 
@@ -57,8 +58,11 @@ class BlobSupervisor:
             return self.stock.fault
         if self.stock.fault:
             return f"it cannot use {self.stock.fault} in blobs/: check its file system"
-        if self.stock.awaits_a_handover:
-            return "its old machine may still be handing over blobs (see that machine's log)"
+        if self.stock.awaited:
+            return (
+                f"some blobs may be only on the old machine of {' or '.join(self.stock.awaited)}:"
+                " let it run, or declare it erased (see docs/operations.md, Replacing a machine)"
+            )
         if lost := self.stock.lost:
             return f"LOST: every copy of {lost:,} of its blobs is damaged or gone (see its log)"
         zones = {(store.name, store.zone) for store in self.members().stores}
@@ -71,7 +75,11 @@ class BlobSupervisor:
             return f"it may lack blobs that only {' or '.join(self.stock.unheard)} has"
         if self.stock.scarce:
             return "some blobs that it may have held do not have three copies yet"
-        return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
+        if self.stock.awaits_a_handover:
+            return "an old machine may still be handing over blobs (see that machine's log)"
+        if not self.stock.is_checked or self.stock.is_refilling:
+            return "it is reading its blobs back, to check them"
+        return ""
 
     def warning(self) -> str:
         """A warning for the operator about a machine's used-up disk quota, or else ""."""
@@ -98,8 +106,15 @@ class BlobSupervisor:
             await asyncio.sleep(RESTART_S)
 
     async def _hand_over(self) -> None:
-        async with remote_stores(self.members().applied_to(self._access)) as stores:
-            await hand_over(self._name, BlobFolder(self._folder / "blobs", 0), stores)
+        members, root = self.members(), self._folder / "blobs"
+        own, successor = (each.named(self._name) for each in (Members.of(self._access), members))
+        # It cannot speak for a machine that came after it, or for one whose blobs it never got.
+        had_all = own.incarnation + 1 >= successor.incarnation and not Refill(root).is_under_way
+        async with remote_stores(members.applied_to(self._access)) as stores:
+            stores.learn(members)
+            await hand_over(self._name, BlobFolder(root, 0), stores)
+            if had_all:
+                await announce_the_end(self._name, stores)
 
     def restart(self) -> None:
         """Ends the blob server, so that its successor takes stock of the disk afresh."""

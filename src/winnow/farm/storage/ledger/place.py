@@ -9,29 +9,66 @@ import contextlib
 import secrets
 from pathlib import Path
 
-from winnow.farm.config import Access, StoreAddress, host_and_port
-from winnow.farm.storage.access.calls import Caller, Report, members_in_use
+from msgspec import structs
+
+from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
+from winnow.farm.storage.access.calls import SILENCE_S, Caller, Report, members_in_use
 from winnow.farm.storage.access.members import Members, save_members, saved_members
 from winnow.trace.errors import BadInputError
 
 ASK_EVERY_S = 1.0
 
 
-async def members_to_start_with(access: Access, name: str, folder: Path) -> Members:
-    """The file's list of stores, less any machine that would oust one which nobody has replaced.
+async def members_to_start_with(config: StoreConfig, name: str, folder: Path) -> Members:
+    """The farm's record, with the file's changes to the members if they bring this machine in.
 
-    Raises BadInputError if the named store is such a machine.
+    Any other store may be restarted at any time, by a crash for example. From its file it takes
+    only what the operator has said of the present members: their zones, and which are erased.
     """
-    listed, farm = Members.of(access), saved_members(folder, access.farm_id)
+    listed, farm = Members.of(config.access), saved_members(folder, config.access.farm_id)
     if not all(farm.includes(store.identity) for store in listed.stores):
-        farm = farm.merged_with(await members_in_use(access))
-    members = listed.deferring_to(farm)
-    if (rightful := members.named(name)) != listed.named(name):
+        farm = farm.merged_with(await members_in_use(config.access))
+    own, proposed = listed.named(name), listed.deferring_to(farm)
+    if (rightful := proposed.named(name)) != own:
         raise BadInputError(
             f"the farm has another {name} already, at {rightful.host}, so this file was made from"
             " an old copy of the configuration (repeat `winnow configure` in the current folder)"
         )
-    return members
+    changed = farm.merged_with(proposed)
+    is_new = changed.includes(own.identity) and not farm.includes(own.identity)
+    if is_new and own.is_a_replacement and config.listen:
+        await _require_to_be_reached_at(own, config.listen)
+    if not (is_new or own.identity in {*changed.voters_identities} - {*farm.voters_identities}):
+        present = tuple(store for store in listed.stores if farm.includes(store.identity))
+        changed = farm.merged_with(Members(present, sole=listed.sole))
+    # Nothing tells which of two zones is the later if neither has a revision. The store's own file
+    # then decides, once and for all nodes.
+    if own.zone and not changed.named(name).zone_revision:
+        changed = changed.merged_with(Members((structs.replace(own, zone_revision=1),)))
+    return changed
+
+
+async def _require_to_be_reached_at(own: StoreAddress, listen: str) -> None:
+    """An old machine that restarts with the new file must not take itself for its successor."""
+    token = secrets.token_bytes(16)
+
+    def answer(_: asyncio.StreamReader, caller: asyncio.StreamWriter) -> None:
+        caller.write(token)
+        caller.close()
+
+    with contextlib.suppress(OSError, EOFError):
+        async with (
+            await asyncio.start_server(answer, listen, own.ledger_port),
+            asyncio.timeout(SILENCE_S),
+        ):
+            reader, writer = await asyncio.open_connection(own.host, own.ledger_port)
+            with contextlib.closing(writer):
+                if await reader.readexactly(len(token)) == token:
+                    return
+    raise BadInputError(
+        f"the file gives the place of {own.name} to {host_and_port(own.host, own.ledger_port)},"
+        " which does not lead to this machine (an old machine keeps its old store.json)"
+    )
 
 
 class StorePlace:
@@ -45,7 +82,7 @@ class StorePlace:
         self._saving = asyncio.Lock()
         self._is_a_double = False  # the address that it is listed at leads to another machine
         caller.is_a_store = True
-        caller.learn(saved_members(folder, caller.access.farm_id))
+        caller.learn(caller.members.merged_with(saved_members(folder, caller.access.farm_id)))
 
     @property
     def objection(self) -> str:

@@ -70,10 +70,10 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     # This check also keeps a second launcher from running on the same store.
     require_free(host, address)
     os.umask(0o077)
-    members = await members_to_start_with(config.access, name, folder)
-    config.access = members.applied_to(config.access)
+    members = await members_to_start_with(config, name, folder)
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
+        caller.learn(members)
         place = StorePlace(address, caller, folder)
         blobs = BlobSupervisor(config.access, config_path, name, folder)
         blobs.members = lambda: caller.members
