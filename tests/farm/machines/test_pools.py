@@ -84,6 +84,34 @@ def test_a_revoked_machine_joins_again_only_with_a_new_token(
     assert _joined(farm, _pool(farm, "new"), "node.7")
 
 
+@pytest.mark.parametrize("host", ["node.7", "gke-winnow-production-europe-west4-pool-7"])
+def test_a_machine_that_has_thrown_its_revoked_key_away_gets_no_other(
+    farm: Served, host: str
+) -> None:
+    token, ledger = _pool(farm, "pool"), MemoryStorage(farm.storage.contents).ledger
+    asyncio.run(ledger.append(keys.REVOKED_LOG, [_joined(farm, token, host).encode()], EMPTY))
+    with pytest.raises(TokenError, match="has been revoked"):
+        _joined(farm, token, host)
+    assert _joined(farm, token, f"{host}0") and _joined(farm, _pool(farm, "new"), host)
+
+
+def test_a_host_that_another_coordinator_has_just_revoked_gets_no_key(farm: Served) -> None:
+    token, ledger = _pool(farm, "pool"), MemoryStorage(farm.storage.contents).ledger
+    entry = keys.host_entry(in_any_pool("node"), ledger.unix_s())
+    asyncio.run(ledger.append(keys.REVOKED_LOG, [entry], EMPTY))
+    with pytest.raises(TokenError, match="has been revoked"):
+        _joined(farm, token)
+
+
+def test_a_coordinators_fast_clock_dates_no_key_past_a_revocation(
+    farm: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(farm.storage.ledger, "unix_s", lambda: time.time() - 3600)
+    machine, revoked = _joined(farm, "a"), keys.Revoked()
+    revoked.read([keys.host_entry(in_any_pool("node"), farm.storage.ledger.unix_s())])
+    assert machine in revoked
+
+
 def test_revoking_a_token_shuts_out_the_machines_of_its_pool_alone(farm: Served) -> None:
     stolen, other = _pool(farm, "stolen"), _pool(farm, "other")
     machines = [_joined(farm, token) for token in (stolen, other)]

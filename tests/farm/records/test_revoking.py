@@ -74,3 +74,15 @@ def test_a_hosts_name_revokes_its_keys_so_far_and_no_later_one() -> None:
         assert verdicts == [True, True, False, False]
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a key from afterwards")
+def test_a_hosts_name_revokes_an_unused_key_that_a_fast_clock_has_dated() -> None:
+    async def story() -> None:
+        ledger, access = MemoryStorage().ledger, new_farm().store.access
+        roster, unused = Roster(ledger), new_key(access, "w1", ledger.unix_s() + 3600)
+        await roster._write(_Change(seen=(Presence("worker", "w1", "1.0", "w1-aaaaaa"),)))
+        await roster.revoke("w1")
+        assert machine_named_in(unused) in roster.revoked
+
+    asyncio.run(story())

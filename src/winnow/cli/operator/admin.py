@@ -114,7 +114,7 @@ def workers(
     if revoke and any(
         each.state == "revoked" and voice_of(each.machine) != each.machine for each in found
     ):
-        lines.append("A machine that still has its pool's token can join again: revoke that too.")
+        lines.append("With its pool's token, it can join under another name: revoke that too.")
     lines += [listing.shortage] if listing.shortage else []
     status = Status.REFUSED if states["missing"] and not revoke else Status.DONE
     finish("\n".join(lines), listing, status)

@@ -50,6 +50,11 @@ class Revoked(set[str]):
         """Whether this host's keys have been revoked in that second, or later."""
         return int(unix_s) <= self._until_unix_s.get(stem_of(name), -1)
 
+    def has_a_key_named(self, name: str) -> bool:
+        """Whether any key that was made from this name has been revoked by its identity."""
+        stem = stem_of(name)
+        return any(machine.rpartition("-")[0] == stem for machine in self)
+
     def __contains__(self, machine: object) -> bool:
         host = str(machine).rpartition("-")[0]
         if not self.isdisjoint((machine, host, voice_of(str(machine)))):
@@ -72,9 +77,10 @@ def stem_of(host: str) -> str:
     return re.sub("[^A-Za-z0-9_-]", "-", host)[:LONGEST_STEM]
 
 
-def new_key(access: Access, host: str) -> str:
+def new_key(access: Access, host: str, unix_s: float | None = None) -> str:
+    """The key is dated by this machine's clock, unless the farm's time is given."""
     ending = "".join(secrets.choice(string.digits + string.ascii_lowercase) for _ in range(5))
-    return key_for(access, f"{stem_of(host)}-{int(time.time()):08x}{ending}")
+    return key_for(access, f"{stem_of(host)}-{int(unix_s or time.time()):08x}{ending}")
 
 
 def key_for(access: Access, machine: str) -> str:

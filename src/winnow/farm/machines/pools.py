@@ -13,6 +13,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from winnow.trace.hashing import digest
+
 _LONGEST_HOST = 32  # which leaves room in an identity for the pool
 _POOLED = re.compile(r"(?P<host>.*)_(?P<kind>pool|spot)_(?P<pool>[0-9a-f]{12})-[0-9a-z]{13}")
 
@@ -29,7 +31,14 @@ def pool_of_token(digest: str) -> str:
 
 def name_in_pool(host: str, token_digest: str, is_ephemeral: bool) -> str:
     """The name from which the identity of a machine that joins is made."""
-    return f"{host[:_LONGEST_HOST]}_{'spot' if is_ephemeral else 'pool'}_{token_digest[:12]}"
+    return f"{_shortened(host)}_{'spot' if is_ephemeral else 'pool'}_{token_digest[:12]}"
+
+
+def _shortened(host: str) -> str:
+    """The names of a cloud's machines are long, and differ only at their ends."""
+    if len(host) < _LONGEST_HOST:
+        return host
+    return f"{host[: _LONGEST_HOST - 11]}-{digest(host.encode(errors='replace'))[:10]}"
 
 
 @lru_cache(maxsize=2**14)
@@ -41,18 +50,13 @@ def voice_of(machine: str) -> str:
 
 def in_any_pool(host: str) -> str:
     """The name under which all the keys are revoked that this host has got by joining."""
-    return f"{host[:_LONGEST_HOST]}_in_any_pool"
+    return f"{_shortened(host)}_in_any_pool"
 
 
 def revocable_name_of(machine: str) -> str:
     """The name that stands for this machine's key, and for all others of its host."""
     pooled = _POOLED.fullmatch(machine)
     return in_any_pool(pooled["host"]) if pooled else machine.rpartition("-")[0]
-
-
-def is_told_apart(host: str) -> bool:
-    """Whether identities have all of this name. Other hosts may share the start of a longer one."""
-    return len(host) < _LONGEST_HOST
 
 
 def is_ephemeral(machine: str) -> bool:

@@ -26,7 +26,7 @@ from winnow.farm.machines.keys import (
     host_entry,
     stem_of,
 )
-from winnow.farm.machines.pools import in_any_pool, is_ephemeral, is_told_apart, voice_of
+from winnow.farm.machines.pools import in_any_pool, is_ephemeral, voice_of
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -206,11 +206,22 @@ class Roster:
         # The known keys are also revoked one by one, in case a clock that was ahead has dated them.
         await self.revoke_identities(machines)
         if machines != {name}:
-            unix_s = self._ledger.unix_s()
-            for host in (name, in_any_pool(name)) if is_told_apart(name) else (name,):
-                while not await self._append_revocation(host_entry(host, unix_s)):
-                    pass
+            # Until the first entries were committed, the host could still join for a later key.
+            unix_s = await self._revoke_keys_so_far(name)
+            if int(unix_s) < int(self._ledger.unix_s()):
+                unix_s = await self._revoke_keys_so_far(name)
             await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
+
+    async def _revoke_keys_so_far(self, host: str) -> float:
+        """Gives the time up to which they are revoked."""
+        unix_s = self._ledger.unix_s()
+        for name in (host, in_any_pool(host)):
+            while not await self._append_revocation(host_entry(name, unix_s)):
+                pass
+        return unix_s
+
+    async def refresh(self) -> None:
+        await self._reads.join()
 
     async def revoke_identities(self, machines: set[str]) -> None:
         while new := sorted(machines - self.revoked):

@@ -91,17 +91,22 @@ async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
     if not own.holder.may_enrol or farm.access is None:
         advice = "`winnow token make NAME --right join` makes one that does"
         raise ApiError("not-allowed", f"the token {own.holder.name!r} adds no machines ({advice})")
-    revoked = farm.coordinator.roster.revoked
-    if pools.pool_of_token(own.holder.digest) in revoked:
+    # A revocation that this read misses is dated later than the key, and so covers it.
+    unix_s, revoked = farm.storage.ledger.unix_s(), farm.coordinator.roster.revoked
+    await farm.prove(farm.coordinator.roster.refresh())
+    if (pool := pools.pool_of_token(own.holder.digest)) in revoked:
         raise ApiError("not-allowed", f"the pool of {own.holder.name!r} has been revoked")
     name = pools.name_in_pool(wanted.host, own.holder.digest, wanted.is_ephemeral)
-    key = keys.new_key(farm.access, name)
+    key = keys.new_key(farm.access, name, unix_s)
     earlier = keys.machine_proved_by(farm.access, wanted.earlier_key)
+    is_barred = revoked.has_host_since(pools.in_any_pool(wanted.host), own.holder.made_unix_s)
+    is_barred |= earlier in revoked and pools.voice_of(earlier or "") == pool
     if earlier and earlier.rpartition("-")[0] != keys.stem_of(name):
         earlier = None  # it is of another host or pool
-    if earlier in revoked or revoked.has_host_since(
-        pools.in_any_pool(wanted.host), own.holder.made_unix_s
-    ):
+    if not earlier:  # a machine that keeps no folder comes back without its revoked key
+        names = (pools.name_in_pool(wanted.host, own.holder.digest, it) for it in (False, True))
+        is_barred |= any(map(revoked.has_a_key_named, names))
+    if is_barred:
         advice = "to take it back, have it join with a new token"
         raise ApiError("not-allowed", f"the machine {wanted.host!r} has been revoked ({advice})")
     if earlier:
