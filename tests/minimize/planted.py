@@ -62,6 +62,7 @@ class Bug:
     startup_s: float = STARTUP_S
     # What a further round on the same controller costs. With none, a round cannot be undone.
     round_s: float | None = None
+    wait_s: float = 0.0  # what each recorded ordering says that it waits
     # A round after the first does without these inputs of a cause, as an earlier one did that.
     done_by_a_round: frozenset[int] = frozenset()
     variants: frozenset[int] | None = None  # if so, the bug comes only in these
@@ -163,7 +164,8 @@ class Bug:
             return Attempt("missed", identity, "", "it went quiet", violation, seconds)
         ids = self.ordering_ids(subsequence)
         others = {*subsequence.added, *(subsequence.orderings or ())}
-        edges = (*map(planted_edge, ids), *sorted_edges(e for e in others if e.line == END))
+        recorded = (planted_edge(each, self.wait_s) for each in ids)
+        edges = (*recorded, *sorted_edges(e for e in others if e.line == END))
         return Attempt(
             outcome="reproduced",
             subsequence=identity,
@@ -175,8 +177,8 @@ class Bug:
         )
 
 
-def planted_edge(number: int) -> Edge:
-    return Edge(("wait", "aim", "after", "before", "race")[number % 5], number)
+def planted_edge(number: int, wait_s: float = 0.0) -> Edge:
+    return Edge(("wait", "aim", "after", "before", "race")[number % 5], number, seconds=wait_s)
 
 
 def _times_s(subsequence: Subsequence, slowness: float) -> dict[int, float]:

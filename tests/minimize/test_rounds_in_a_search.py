@@ -33,6 +33,23 @@ def test_a_bug_that_tosses_a_coin_gets_a_result_that_repeats_and_states_one_roun
     assert abs(hits / replays - rate) < 0.15
 
 
+def with_a_long_wait(rate: float) -> Bug:
+    """Its bug needs one ordering, which is a wait of 50 s."""
+    needs_a_wait = replace(SHORT_AND_DEAR, races=(frozenset([25]),), chance_of_a_free_race=0.0)
+    return replace(needs_a_wait, rate=rate, startup_s=1.0, wait_s=50.0, round_s=50.0)
+
+
+def test_a_result_with_long_waits_has_few_rounds_if_its_bug_mostly_comes_in_the_first() -> None:
+    results = [result_of(SkippingRun(with_a_long_wait(0.75), seed)) for seed in range(6)]
+    assert 1 < max(each.subsequence.repeat for each in results) <= 5
+
+
+def test_a_result_with_long_waits_still_has_the_rounds_that_a_rare_bug_needs() -> None:
+    bug = with_a_long_wait(0.3)
+    for seed in range(6):
+        assert true_rate(bug, result_of(SkippingRun(bug, seed)).subsequence) > 0.9
+
+
 def test_a_dependable_bug_gets_no_repeat_and_a_cheap_controller_no_rounds() -> None:
     for seed in range(5):
         assert result_of(SkippingRun(SHORT_AND_DEAR, seed)).subsequence.repeat == 1

@@ -6,15 +6,14 @@ from statistics import fmean, linear_regression
 from winnow.minimize.certifying import Certifying
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY
 from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
-from winnow.minimize.evidence.trials import ROUNDS_OF_A_RESULT, Trial
+from winnow.minimize.evidence.repeating import rounds_to_hit
+from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.workbench import Workbench
 
 # With no time to measure it, a trace with less chance than this to be sure is repeated.
 _SURE_ENOUGH = 0.9
 _HARDLY_SLOWER = 1.4
-# Time is set aside for so many rounds that a replay needs more only with this chance.
-_CHANCE_OF_MORE_ROUNDS = 0.04
 
 
 class Deadline:
@@ -96,7 +95,7 @@ class Deadline:
         if not trial.repeats:
             return 0.0
         rate = self._bench.acceptance.rate_of_a_round(trial)
-        most_rounds = min(math.log(_CHANCE_OF_MORE_ROUNDS) / math.log(1 - rate), ROUNDS_OF_A_RESULT)
+        most_rounds = min(rounds_to_hit(rate), trial.rounds)
         rounds = [each.rounds for each in trial.attempts if each.outcome == "reproduced"] or [1]
         return max(0.0, most_rounds - fmean(rounds)) * self._round_s(trial)
 

@@ -28,12 +28,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.entries import ALONE, Started
-from winnow.minimize.evidence.trials import (
-    MOST_TRIES,
-    ROUNDS_AS_ONE_MISS,
-    ROUNDS_OF_A_RESULT,
-    Trial,
-)
+from winnow.minimize.evidence.trials import MOST_TRIES, ROUNDS_AS_ONE_MISS, Trial
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 
@@ -160,7 +155,7 @@ class ReplayScheduler:
             return
         candidate = trial.subsequence
         if trial.repeats and (trial.hits or keep_log):
-            rounds = ROUNDS_OF_A_RESULT
+            rounds = trial.rounds
         elif trial.repeats:
             rounds = max(rounds, 2, self._bench.most_rounds(candidate))
         elif rounds > 1 and self._bench.all_rounds.trial(candidate).verdict:

@@ -15,7 +15,7 @@ result then repeats, unless some change makes the first round hit after all.
 """
 
 import math
-from functools import cached_property
+from functools import cached_property, partial
 from statistics import fmean
 
 from winnow.minimize.candidates import Candidates
@@ -29,6 +29,7 @@ from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, Acceptance
 from winnow.minimize.evidence.explanations import RateExplanations, record_of
 from winnow.minimize.evidence.ingredients import Ingredients
 from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE, rate_of
+from winnow.minimize.evidence.repeating import rounds_of_a_result
 from winnow.minimize.evidence.trials import FEW_INPUTS, Evidence, Trial
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
@@ -54,8 +55,9 @@ class Workbench:
         self.outline = outline
         self.pacing = Pacing(outline)
         self.candidates = Candidates(outline)
-        self.first_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), False)
-        self.all_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), True)
+        self.first_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged))
+        rounds_of = partial(rounds_of_a_result, self.first_rounds)
+        self.all_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), rounds_of)
         self.guesses: list[Subsequence] | None = None  # the first candidates, once they are made
         self.openings: list[Subsequence] | None = None  # those in the words of the trace's author
         self.ingredients = Ingredients(self.candidates)
@@ -78,8 +80,11 @@ class Workbench:
     def record(self, entry: Entry) -> None:
         if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
             self._learn(self.first_rounds.played[entry.number], entry.attempt)
+        replayed = self.first_rounds.running[entry.number] if isinstance(entry, Ended) else None
         self.first_rounds.record(entry)
         self.all_rounds.record(entry)
+        if replayed:
+            self.all_rounds.revise_rounds(replayed)
         if not isinstance(entry, Started) or entry.in_batch:
             self._forget_conclusions()
 

@@ -9,18 +9,18 @@ machine spoils a trace that it has judged before, or one with no inputs.
 
 from bisect import insort
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from math import fsum
 
 from msgspec.structs import replace
 
 from winnow.minimize.candidates import Candidates, Faults, Size
-from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
+from winnow.minimize.entries import ALONE, Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
-from winnow.trace.scenarios.rounds import VARIANTS
 
 # Up to this many inputs, a reader can take a candidate in, and every way to improve it is tried.
 FEW_INPUTS = 12
@@ -33,8 +33,6 @@ _INCONCLUSIVE_AS_ONE_MISS = 3
 # The rounds of a replay share whatever the controller chose as it started. So this many later
 # rounds that miss tell as much as one more replay that does.
 ROUNDS_AS_ONE_MISS = 2
-# A result that repeats is played once in each variant, at most.
-ROUNDS_OF_A_RESULT = VARIANTS
 
 
 @dataclass(eq=False)
@@ -45,7 +43,8 @@ class Trial:
     size: Size
     faults: Faults
     rank: int = 0  # among the trials, by when it was first started
-    repeats: bool = False  # a hit in any round of a replay counts, and not only one in the first
+    rounds: int = 1  # that it would have as a result
+    are_rounds_fixed: bool = False  # they are once its certificate has been begun
     kind: str = ""  # the name of the pass that first asked for it
     attempts: list[Attempt] = field(default_factory=list)  # the conclusive ones
     hits: int = 0
@@ -77,10 +76,22 @@ class Trial:
         return frozenset(self.subsequence.inputs)
 
     @property
+    def repeats(self) -> bool:
+        """Whether a hit in any round of a replay counts, and not only one in the first."""
+        return self.rounds > 1
+
+    @property
     def as_result(self) -> Subsequence:
         """What is replayed to certify it."""
         candidate = self.subsequence
-        return replace(candidate, repeat=ROUNDS_OF_A_RESULT) if self.repeats else candidate
+        return replace(candidate, repeat=self.rounds) if self.repeats else candidate
+
+    @property
+    def waits_s(self) -> float:
+        """The sum of its plain waits. Those that it does not list are known once it has hit."""
+        candidate = self.subsequence
+        edges = self.orderings or (*(candidate.orderings or ()), *candidate.added)
+        return self.size.gaps_s + fsum(it.seconds for it in edges if not (it.first or it.then))
 
     @property
     def events(self) -> int:
@@ -175,8 +186,15 @@ class Trial:
 class Evidence:
     """All the replays of a search, counted in one of the two ways that workbench.py describes."""
 
-    def __init__(self, candidates: Candidates, guard: SlipGuard, counts_later_rounds: bool) -> None:
-        self.counts_later_rounds = counts_later_rounds
+    def __init__(
+        self,
+        candidates: Candidates,
+        guard: SlipGuard,
+        rounds_of: Callable[[Subsequence], int] | None = None,
+    ) -> None:
+        """If later rounds are to count, `rounds_of` says how many a result would have."""
+        self.counts_later_rounds = rounds_of is not None
+        self._rounds_of = rounds_of
         self.trials: dict[Subsequence, Trial] = {}  # in the order in which they were first started
         self.leads: list[Trial] = []  # those that have hit, from the simplest up
         self.with_batches: list[Trial] = []
@@ -208,7 +226,8 @@ class Evidence:
         if trial := self.trials.get(candidate):
             return trial
         size, faults = self._candidates.size_of(candidate), self._candidates.faults_of(candidate)
-        return Trial(candidate, size, faults, len(self.trials), self.counts_later_rounds)
+        rounds = self._rounds_of(candidate) if self._rounds_of else 1
+        return Trial(candidate, size, faults, len(self.trials), rounds)
 
     @property
     def whole(self) -> Trial:
@@ -260,6 +279,12 @@ class Evidence:
                 if verdict == "flaky":
                     self.flaky.append(trial)
 
+    def revise_rounds(self, replayed: Trial) -> None:
+        """Sets the rounds of the traces with these faults anew, now that their rate has changed."""
+        for each in self.kin(replayed):
+            if self._rounds_of and not each.are_rounds_fixed:
+                each.rounds = self._rounds_of(each.subsequence)
+
     def _learn_from_batch(self, attempt: Attempt) -> None:
         if attempt.has_passed_another and self._counts_second_violations:
             self._counts_second_violations = False
@@ -280,6 +305,8 @@ class Evidence:
         trial.started += 1
         self.started_by[started.kind] += 1
         self._kinds[started.number] = started.kind
+        if trial.repeats and (started.in_batch or started.kind == ALONE):
+            trial.rounds, trial.are_rounds_fixed = played.repeat, True
         if played == trial.as_result:
             if started.in_batch and not trial.has_batch:
                 trial.has_batch = True

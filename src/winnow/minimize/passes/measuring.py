@@ -10,7 +10,7 @@ from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.cutting.input_groups import TIME
 from winnow.minimize.evidence.acceptance import LEAST_RATE
 from winnow.minimize.evidence.rates import counts_of, rate_of
-from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, ROUNDS_OF_A_RESULT, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, Trial
 from winnow.minimize.passes.inputs import cut_of
 from winnow.minimize.passes.needed import FEW_ENOUGH_TO_TRY_EACH
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
@@ -94,4 +94,6 @@ def rounds_to_measure(bench: Workbench, trial: Trial) -> int:
     """
     is_of_use = bench.acceptance.is_shaky or bench.effort.are_starts_dear
     rounds = bench.most_rounds(trial.subsequence) if is_of_use else 1
-    return ROUNDS_OF_A_RESULT if rounds > 1 and trial.size.inputs <= FEW_INPUTS else rounds
+    if rounds > 1 and trial.size.inputs <= FEW_INPUTS:
+        return bench.all_rounds.trial(trial.subsequence).rounds
+    return rounds

@@ -113,8 +113,7 @@ def without_each_input(bench: Workbench) -> Iterator[Subsequence]:
 
 def _only_its_time(bench: Workbench, lead: Trial) -> Subsequence:
     """No input at all, and one wait that is as long as all of this trace's waits."""
-    waits = (each for each in lead.first_hit.edges or () if not (each.first or each.then))
-    seconds = round(lead.size.gaps_s + sum(each.seconds for each in waits), 2)
+    seconds = round(lead.waits_s, 2)
     return replace(_with_only(bench, ()), gaps=(Gap(END, seconds),) if seconds else ())
 
 
