@@ -718,6 +718,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`stores`, `backup` and `restore` passed though a replay's log was gone](bugs/the-files-of-a-slim-log-were-never-missed.md)
 - [The pages denied work that was under way](bugs/the-pages-denied-work-that-was-under-way.md)
 - [`winnow.api` hung, or gave 0 hits, for bad arguments](bugs/the-python-api-took-bad-arguments.md)
+- [A violation counted though Winnow had guessed how a connection ended](bugs/a-guess-at-a-dead-connection-was-blamed.md)
+- [A restarted replica that was still loading was blamed](bugs/a-loading-replica-was-blamed.md)
+- [A restart during another fault hid a deadlock](bugs/a-restart-during-a-fault-hid-a-deadlock.md)
+- [A violation that the machine may have caused was blamed on the build](bugs/a-violation-in-doubt-was-blamed.md)
 - [The timekeeper's own cost used up `grace`](bugs/the-timekeeper-used-up-grace.md)
 - [`winnow tickets` overwrote an edit that was made while it ran](bugs/tickets-overwrote-an-edit-made-while-it-ran.md)
 - [`winnow up` printed no `WINNOW_CA_FILE` for a farm with TLS](bugs/up-printed-no-authority.md)

@@ -71,7 +71,7 @@ __all__ = [
 ]
 
 _scratch = partial(tempfile.TemporaryDirectory, prefix="winnow-api-")
-_WATCHFUL = Options(watches_out_grace=True, stands_alone=True)
+_WATCHFUL = Options(watches_out_grace=True, stands_alone=True, settles_doubt=True)
 
 PathLike = str | os.PathLike[str]
 

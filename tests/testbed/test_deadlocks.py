@@ -342,8 +342,11 @@ def taking_turns(folder: Path, code: str, replicas: int = 3) -> Path:
     return target
 
 
-@pytest.mark.parametrize("replicas", [2, 3])
-@pytest.mark.parametrize(("takeover_s", "expected"), [(10, 1), (0, 0)])
+@pytest.mark.parametrize(
+    ("takeover_s", "expected", "replicas"),
+    # Of two replicas, the other may be waiting for its vote, which `startup` allows for.
+    [(10, 1, 3), (0, 0, 3), (100, 1, 2), (10, 4, 2), (0, 0, 2)],
+)
 def test_an_old_leader_that_returns_as_a_standby_buys_a_slow_takeover_no_time(
     tmp_path: Path, takeover_s: int, expected: int, replicas: int
 ) -> None:
@@ -363,13 +366,22 @@ ONE_IS_LEFT = pytest.mark.parametrize(
 
 
 @ONE_IS_LEFT
+@pytest.mark.parametrize(("takes_s", "wanted"), [(10, 4), (100, 1)])
 def test_a_slow_takeover_counts_if_only_one_of_three_is_left_to_make_it(
-    tmp_path: Path, others: list[object]
+    tmp_path: Path, others: list[object], takes_s: int, wanted: int
 ) -> None:
+    """Within `startup` it may be waiting for the vote of one that loads, which gives no verdict."""
     code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
-    target = taking_turns(tmp_path / "toy", f"{code}time.sleep(10 * me)")
+    target = taking_turns(tmp_path / "toy", f"{code}time.sleep({takes_s} * me)")
     status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
-    assert status == 1, errors
+    assert status == wanted, errors
+
+
+def test_no_invariant_is_held_against_a_replica_that_greets_before_it_loads(tmp_path: Path) -> None:
+    code = f"def on_connect(connection):\n    time.sleep(3 * is_restarted)\n    {CLAIM}"
+    target = make_target(tmp_path / "toy", LIVES + code, invariants='"one-master"')
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status != 1, errors
 
 
 def test_an_old_leader_may_load_for_long_if_no_other_is_left_to_take_over(tmp_path: Path) -> None:

@@ -1,6 +1,6 @@
 """Pairs of controllers, one right and one wrong, that look the same from outside (docs/limits.md).
 
-Each test shows that both get one verdict, that it says what is in doubt, and what tells them apart.
+Each test shows that neither gets a verdict, that the run says why, and what tells them apart.
 """
 
 from collections import Counter
@@ -68,8 +68,12 @@ def test_a_short_deadlock_looks_like_a_wait_for_a_paused_peer(tmp_path: Path) ->
     harm = pause, LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE
     one, other = (run(tmp_path, it, *harm, CRASH, START, options=WATCHED) for it in (right, wrong))
     assert seen_from_outside(one) == seen_from_outside(other)
-    assert not (one.summary.violation or one.summary.unjudged)
-    assert any("a deadlock of replica 0 is not ruled out" in it for it in one.summary.warnings)
+    assert "replica 0 had read nothing" in one.summary.unjudged
+
+    quiet_harm = pause, LINK_DOWN, SETTLE, CRASH, START  # which leaves nothing unread by itself
+    assert "replica 0" in run(tmp_path, wrong, *quiet_harm, options=WATCHED).summary.unjudged
+    unblocked = replace(right, env={})
+    assert not run(tmp_path, unblocked, *quiet_harm, options=WATCHED).summary.unjudged
 
     lines = *harm, resume, SETTLE, CRASH, START
     one, other = (run(tmp_path, it, *lines, options=WATCHED) for it in (right, wrong))
@@ -97,8 +101,13 @@ def test_a_replica_that_is_still_loading_looks_like_one_that_is_late_to_claim_it
     lines = CRASH, *others, START
     one, other = (run(tmp_path, it, *lines, options=WATCHED) for it in (right, wrong))
     assert seen_from_outside(one) == seen_from_outside(other)
-    assert one.summary.violation and one.summary.violation.invariant == "one-master"
-    assert any("replica 0 had just been started again" in it for it in one.summary.warnings)
+    assert not one.summary.violation
+    assert "replica 0 had just been started again" in one.summary.unjudged
+
+    never = controller(
+        "one-master", replicas, **{when: f"{stand_by}; globals()['me'] += is_restarted"}
+    )
+    assert run(tmp_path, never, *lines, options=WATCHED).summary.violation
 
     def saying_when_ready(target: Target) -> Target:
         process = ProcessSpec("controller", target.command, ready=Readiness(log="loaded"))

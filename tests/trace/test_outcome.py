@@ -83,7 +83,7 @@ def test_an_earlier_releases_violation_keeps_its_doubt() -> None:
     violation = Violation("loop", (Witness("loop", "switch 1", "a frame loops"),), 0)
     summary = read_with({"violation": violation, "doubt": "Winnow was frozen for 2.0 s"})
     frozen = Trouble(Reason.FROZEN, "Winnow was frozen for 2.0 s")
-    assert summary.outcome == RunOutcome(Reason.VIOLATION, trouble=frozen)
+    assert (summary.outcome.reason, summary.outcome.trouble) == (Reason.UNCONFIRMED, frozen)
 
 
 def read_with(flags: dict[str, object]) -> Summary:

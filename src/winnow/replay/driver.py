@@ -149,6 +149,7 @@ class Replayer:
         header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
         header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
         header = replace(header, flushes_lines=self._trace.header.flushes_lines)
+        header = replace(header, probes_during_faults=self._trace.header.probes_during_faults)
         undoing = sum(map(len, undoing_of((cue.line for cue in plan.cues), topology)))
         attempt = Attempt("inconclusive", subsequence.identity(), header.run_id)
         attempt = replace(attempt, orderings=plan.orderings, undoing=undoing)

@@ -284,8 +284,6 @@ class Deployment:
         """Ends the run with no verdict if Winnow's own network may have caused this failure."""
         if why := self.proxy.why_to_blame():
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
-        for guess in sorted(self.proxy.guesses):
-            self.recording.warn(f"before the violation, {guess} (see docs/limits.md)")
 
     def restart_the_crashed(self) -> None:
         crashed, self._crashed, self.crash = self._crashed, [], None

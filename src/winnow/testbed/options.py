@@ -36,6 +36,10 @@ class Options(Struct, frozen=True):
     # commands worked, and each invariant had something to judge. It is off for a night's many runs,
     # which make up for each other. See journal/one-outcome.md.
     stands_alone: bool = False
+    # Whether to give the inputs again if the machine may have caused a violation, which otherwise
+    # has no verdict. It is off on a farm, whose search settles that. See
+    # journal/bugs/a-violation-in-doubt-was-blamed.md.
+    settles_doubt: bool = False
     # Whether a run that raises ControllerError leaves its trace even if it saw no violation, for a
     # finding against the build. It is off so that a mistyped target replaces no earlier trace. A
     # worker turns it on. See journal/one-outcome.md.

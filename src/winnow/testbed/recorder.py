@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from winnow.testbed.errors import SkippedTooSoonError, StartError
+from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
@@ -18,6 +18,10 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
+from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.outcome import Reason
+from winnow.trace.sameness import same_violation
+from winnow.trace.saving import CannotSaveError, save
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed
@@ -25,6 +29,8 @@ from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 Scenario = Iterable[Line] | Callable[[Testbed], Iterable[Line]]
+
+_RUNS_TO_SETTLE_DOUBT = 3
 
 
 def record(
@@ -52,7 +58,44 @@ def record(
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
-    header = replace(header, flushes_lines=True)
+    header = replace(header, flushes_lines=True, probes_during_faults=True)
+    summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
+    is_in_doubt = summary.doubt and not summary.is_excused
+    if options.settles_doubt and is_in_doubt and _comes_back(summary, header, played, options):
+        summary = replace(summary, trouble=None)
+        if out and out.is_file():
+            _clear_of_doubt(out)
+    return summary
+
+
+def _comes_back(doubted: Summary, header: Header, lines: list[Line], options: Options) -> bool:
+    """Whether the same inputs lead to the same violation in a run that the machine leaves alone."""
+    assert doubted.violation
+    for _ in range(_RUNS_TO_SETTLE_DOUBT):
+        with suppress(ControllerError):
+            again, _ = _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)
+            # A large network makes Winnow lag at every start, however calm the machine is.
+            only_lagged = again.trouble and again.trouble.reason is Reason.FROZEN
+            is_calm = not again.trouble or (only_lagged and not again.frozen_s)
+            if is_calm and again.violation and same_violation(doubted.violation, again.violation):
+                return True
+    return False
+
+
+def _clear_of_doubt(out: Path) -> None:
+    trace = parse_trace(out.read_bytes())
+    with suppress(CannotSaveError):  # the trace is safe, and only says less than is known
+        save(out, encode_trace(replace(trace, summary=replace(trace.summary, trouble=None))))
+
+
+def _record_on_a_true_clock(
+    header: Header,
+    lines: Scenario,
+    out: Path | None,
+    options: Options,
+    on_verdict: Callable[[Summary], None],
+) -> tuple[Summary, list[Line]]:
+    """Returns the summary, and the lines that were played."""
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
     # It is still traced, which flushes its lines, makes its renames and notes its files.
@@ -66,8 +109,8 @@ def _record(
     out: Path | None,
     options: Options,
     on_verdict: Callable[[Summary], None],
-) -> Summary:
-    names = ScenarioNames()
+) -> tuple[Summary, list[Line]]:
+    names, played = ScenarioNames(), list[Line]()
     gate = Gate(names.number_of, header.target.check.grace_s)
     # What has gone into a pipe cannot be taken back.
     may_begin_anew = out is None or out.is_file() or not out.exists()
@@ -84,7 +127,7 @@ def _record(
         if not run.is_over:
             player, opening = Player(run, gate, names), header.opening or SETTLE
             source = lines(run.testbed) if callable(lines) else lines
-            cues = _cues(source)
+            cues = _cues(source, played)
             if opening.repeat or opening.variant:
                 player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
             else:
@@ -99,11 +142,12 @@ def _record(
             run.require_a_test(
                 needs_input=not (header.opening or (isinstance(lines, list) and lines))
             )
-        return run.finish(on_verdict=on_verdict)
+        return run.finish(on_verdict=on_verdict), played
 
 
-def _cues(lines: Iterable[Line]) -> Iterator[Cue]:
+def _cues(lines: Iterable[Line], played: list[Line]) -> Iterator[Cue]:
     numbers = count()
     for line in lines:
+        played.append(line)
         yield Cue(line, None if line.do == "settle" else next(numbers))
     yield Cue(SETTLE, is_last=True)

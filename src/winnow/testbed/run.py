@@ -27,7 +27,7 @@ from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
-from winnow.testbed.judging.patience import after_any_outage, after_any_timeout
+from winnow.testbed.judging.patience import after_any_loading, after_any_outage, after_any_timeout
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
@@ -55,7 +55,7 @@ from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.outcome import EXCUSES, Reason, RunOutcome, Trouble
 from winnow.trace.output import OUTPUT, pack_output
-from winnow.trace.sameness import is_due_to_moves, with_followed_first
+from winnow.trace.sameness import is_due_to_moves, same_violation, with_followed_first
 from winnow.trace.saving import CannotSaveError, save, saving
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line
@@ -193,13 +193,16 @@ class Run:
         cuts_off = any(KINDS[line.do].cuts_off for line in inputs.values())
         is_repeated = self.probes_from is not None and any(it >= self.probes_from for it in inputs)
         if self.header.probes_before_faults and (is_repeated or cuts_off) and not self.is_over:
-            self._probe_before(min(inputs))
+            self._probe_before(inputs)
         if cuts_off:
             self.testbed.spin_watch.note_fault()
 
-    def _probe_before(self, first_input: int) -> None:
+    def _probe_before(self, inputs: Mapping[int, Line]) -> None:
         if not self._has_seemed_deadlocked:
-            probed = look_for_deadlock(self.testbed)
+            faults = [line for line in inputs.values() if KINDS[line.do].cuts_off]
+            victims = {line.replica for line in faults if isinstance(line.replica, int)}
+            victims = victims if self.header.probes_during_faults else set()
+            probed = look_for_deadlock(self.testbed, victims)
             self._was_starved |= probed.was_starved
             self._has_seemed_deadlocked = bool(probed.unjudged)
             # A search's replays wait just as long, but ask only whether the violation comes back.
@@ -208,7 +211,7 @@ class Run:
         if self.obstacle and self._seeks_a_hang:
             self._seek_a_hang(probe_in_mid_run(self.testbed))
         if self.testbed.health.has_probed and self._probed_before is None:
-            self._probed_before = first_input
+            self._probed_before = min(inputs)
 
     @property
     def _seeks_a_hang(self) -> bool:
@@ -307,7 +310,10 @@ class Run:
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
-        settled = after_any_outage(testbed, after_any_timeout(testbed, settle_once))
+        settled = after_any_timeout(testbed, settle_once)
+        if testbed.options.watches_out_grace and not self._is_sought(settled.violation):
+            settled = after_any_loading(testbed, settled, settle_once)
+        settled = after_any_outage(testbed, settled)
         lacks_verdict = settled.unjudged or self.obstacle or testbed.spin_watch.doubt
         if is_last and lacks_verdict and not settled.violation and self._seeks_a_hang:
             self._seek_a_hang(testbed.health.probe_replicas())
@@ -329,6 +335,9 @@ class Run:
             testbed.referee.judge_last_words()
             settled = Settled(testbed.crash) if testbed.crash else settled
         self._end_settle(line, began_us, settled)
+
+    def _is_sought(self, violation: Violation | None) -> bool:
+        return bool(self.sought and violation and same_violation(self.sought, violation))
 
     def _heal_for_the_unready(self) -> None:
         """Only the end of a partition shows whether that is what a restarted process waits for."""

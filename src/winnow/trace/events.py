@@ -140,6 +140,8 @@ class Header(Struct, frozen=True):
     # Whether programs are made to send each line of their stdout at once. That can change the last
     # lines by which a crash is known, so a replay does it only if its recording did.
     flushes_lines: bool = False
+    # Whether a replica is probed before it is cut off even while another fault is in force.
+    probes_during_faults: bool = False
 
 
 class Summary(Struct, frozen=True):
@@ -176,16 +178,24 @@ class Summary(Struct, frozen=True):
     @property
     def outcome(self) -> RunOutcome:
         """How the run ended. A violation outweighs any obstacle. But it is not blamed on the
-        build if Winnow may have caused it, or if the kernel was killing for lack of memory.
+        build if Winnow or the machine may have caused it.
         """
         if self.violation is None:
             return self.obstacle or CLEAN
         is_at_start = self.violation.after_input is None
-        if self.trouble and self.trouble.reason in EXCUSES:
+        if self.trouble and self.is_excused:
             reason, why = self.trouble.reason, self.trouble.detail
             why = f"the controller exited when {why}" if reason is Reason.OUT_OF_MEMORY else why
             return RunOutcome(reason, why, is_at_start, self.trouble)
-        return RunOutcome(Reason.VIOLATION, is_at_start=is_at_start, trouble=self.trouble)
+        if self.trouble:
+            why = f"{self.trouble.detail}, which may have caused the violation"
+            return RunOutcome(Reason.UNCONFIRMED, why, is_at_start, self.trouble)
+        return RunOutcome(Reason.VIOLATION, is_at_start=is_at_start)
+
+    @property
+    def is_excused(self) -> bool:
+        """Whether a violation has no verdict for a reason that a calmer machine would not end."""
+        return self.trouble is not None and self.trouble.reason in EXCUSES
 
     @property
     def unjudged(self) -> str:

@@ -20,6 +20,7 @@ from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import ForkedReaper
 from winnow.testbed.options import Options
 from winnow.trace.events import StateChange
+from winnow.trace.file import read_trace
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.processes import ChannelSpec, Framing, ProcessSpec, Readiness
 from winnow.trace.targets.target import StatePattern, Target, TargetFile
@@ -144,10 +145,12 @@ CRASH = {"do": "run", "replica": 0, "command": ["sh", "-c", "kill {pid}"]}
 
 
 def seen_before_a_violation(folder: Path, code: str, *lines: object) -> tuple[list[str], str]:
-    """What the two processes say that they saw, and the warnings that come with a violation."""
-    trace = run(folder, talking(code, "opaque"), *lines, CRASH)
-    assert trace.summary.violation
-    return [it.groups[0][1] for it in all_of(trace, StateChange)], " ".join(trace.summary.warnings)
+    """What the two processes say that they saw, and why a violation then has no verdict."""
+    with pytest.raises(ControllerError, match="That may be only because") as doubt:
+        run(folder, talking(code, "opaque"), *lines, CRASH)
+    trace = read_trace(folder / "run.trace")
+    assert trace.summary.violation and trace.summary.outcome.ending == "unknown"
+    return [it.groups[0][1] for it in all_of(trace, StateChange)], str(doubt.value)
 
 
 @pytest.mark.parametrize(

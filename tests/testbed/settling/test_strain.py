@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from tests.testbed.toys import RING, toy
-from winnow.cli.local.summary import doubt_lines
+from winnow.cli.local.summary import verdict_lines
 from winnow.testbed.channels.poller import Stalls
+from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.file import read_trace
@@ -76,7 +77,23 @@ def test_a_violation_after_a_freeze_is_recorded_all_the_same_and_said_to_be_in_d
     record(toy(MODE="crash"), RING, _freeze_and_cut_a_link(), tmp_path / "trace")
     summary = read_trace(tmp_path / "trace").summary
     assert summary.violation is not None
-    assert "Winnow was frozen" in doubt_lines(summary)[0]
+    assert summary.outcome.reason is Reason.UNCONFIRMED
+    assert verdict_lines(summary)[-1].startswith("No verdict: Winnow was frozen")
+
+
+@pytest.mark.parametrize(("harm", "ending"), [("true", "violated"), ("mkdir {}/once", "unknown")])
+def test_a_violation_in_doubt_counts_only_if_its_inputs_bring_it_back(
+    tmp_path: Path, harm: str, ending: str
+) -> None:
+    def lines() -> Iterator[Line]:
+        time.sleep(0.3)
+        command = "sh", "-c", harm.format(tmp_path) + " && kill {pid}; true"
+        yield Line("run", replica=0, command=command)
+
+    out = tmp_path / "trace"
+    summary = record(toy(), RING, lines(), out, Options(settles_doubt=True))
+    assert summary.violation and summary.frozen_s
+    assert summary.outcome.ending == read_trace(out).summary.outcome.ending == ending
 
 
 def test_without_a_violation_there_is_nothing_to_doubt() -> None:

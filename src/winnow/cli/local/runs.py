@@ -74,7 +74,9 @@ def record(
     if lines and 0 < len(lines[0].only) < len(topology.switches):
         note(f"The scenario runs on {len(lines[0].only)} of the switches, as its first line says.")
     options.install_aloud(target)
-    settings = Options(switch_processes, watches_out_grace=True, stands_alone=True)
+    settings = Options(
+        switch_processes, watches_out_grace=True, stands_alone=True, settles_doubt=True
+    )
     with _told_though_unsaved(out) as on_verdict:
         summary = recorder.record(target, topology, lines, out, settings, on_verdict=on_verdict)
     _finish_run(summary, out)
@@ -173,7 +175,9 @@ def fuzz(
             bar.update(int(1000 * min(done, 1)) - bar.pos)
             return is_due and not is_interrupted()
 
-        settings = Options(switch_processes, watches_out_grace=True, stands_alone=wants_inputs)
+        settings = Options(
+            switch_processes, watches_out_grace=True, stands_alone=wants_inputs, settles_doubt=True
+        )
         summary = campaign.fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
         )

@@ -1,7 +1,7 @@
 """Describes how a run ended, in words and as JSON, for `record`, `fuzz` and `show`."""
 
 from winnow.trace.events import Summary
-from winnow.trace.words import describe_doubt, describe_evidence, describe_violation
+from winnow.trace.words import describe_evidence, describe_violation
 
 _WITNESSES_SHOWN = 3
 _WARNINGS_SHOWN = 10
@@ -56,12 +56,9 @@ def outage_lines(summary: Summary) -> list[str]:
 
 
 def doubt_lines(summary: Summary) -> list[str]:
-    if not (summary.doubt and summary.outcome.is_judged):
+    if not summary.doubt or summary.is_excused:
         return []
-    return [
-        f"In doubt: {describe_doubt(summary.doubt)}.",
-        "  It did happen, but the inputs alone may not bring it back. `winnow replay` tells.",
-    ]
+    return ["  On a calmer machine, `winnow replay` tells whether the inputs alone bring it back."]
 
 
 def warning_lines(summary: Summary) -> list[str]:

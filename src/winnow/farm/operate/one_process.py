@@ -107,7 +107,7 @@ class OneProcessNight:
                 if blob.stat().st_mtime < since_unix_s or not is_trace_file(blob):
                     continue
                 cover = parse_cover(blob.read_bytes())
-                is_unjudged = cover.summary.violation and not cover.summary.outcome.is_judged
+                is_unjudged = cover.summary.violation and cover.summary.is_excused
                 if is_unjudged and cover.header.made_by == "fuzz":
                     link = self._folder / "unjudged" / f"{blob.name[:16]}.trace"
                     link.unlink(missing_ok=True)

@@ -195,7 +195,7 @@ def _explanation_of(
         inputs=len(told),
         events=summary.events,
         violation=summary.violation,
-        unjudged=summary.outcome.detail,
+        unjudged="" if summary.doubt and not summary.is_excused else summary.outcome.detail,
         steps=told[len(inputs) - len(shown) :],
         orderings=orderings,
         has_a_burst=has_a_burst(trace),

@@ -127,10 +127,6 @@ class ControlPort:
         return any(self._in_use())
 
     @property
-    def has_left_any_unread(self) -> bool:
-        return any(each.is_unread for each in self._in_use())
-
-    @property
     def is_mute(self) -> bool:
         """Whether the replica has connections, and has spoken on none of them."""
         connections = self._connections.values()
@@ -176,6 +172,13 @@ class ControlPort:
             if not self._probed:
                 self._probe_the_next()
         return not self._probed
+
+    def suspect(self) -> None:
+        """Notes that the probe has been unread for all of `grace`. See `has_lost_unread`."""
+        for connection in self._probed:
+            if connection.is_unread:
+                connection.mark()
+                self._unread_since_s[connection], self._longest_unread_s = -inf, inf
 
     def has_lost_unread(self, grace_s: float, may_read: bool) -> bool:
         """Whether the replica had left its messages unread for `grace_s`, and they are now gone.

@@ -76,7 +76,7 @@ class Proxy:
         self._relays: dict[Relay, None] = {}
         self._in_need: dict[Relay, None] = {}
         self._hang_ups: list[HangUp] = []
-        self.guesses: set[str] = set()  # about how a dead process's connections would have ended
+        self._guesses: set[str] = set()  # about how a dead process's connections would have ended
         self._most_relays = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _DESCRIPTORS_PER_RELAY
         self._turned_away = ""  # says so, once a call has been closed for lack of room
         self.is_starting_up = True
@@ -103,7 +103,7 @@ class Proxy:
         began_s = self._poller.real_s
         for relay in [each for each in self._relays if process in each.ends]:
             until_s = began_s + max(longest_s, _SLOW_DEATH_S)
-            hang_up = relay.close_after(process, until_s, self.guesses.add)
+            hang_up = relay.close_after(process, until_s, self._guesses.add)
             if hang_up and hang_up.tend(began_s):
                 self._hang_ups.append(hang_up)
         while self.awaits_a_death and self._poller.real_s < began_s + _SLOW_DEATH_S:
@@ -143,7 +143,8 @@ class Proxy:
                 "a process has not been told that its peer has hung up, since it has left more "
                 "unread than its socket holds"
             )
-        return "; ".join(filter(None, [self.wiring.why_unfaithful(), *self.complaints()]))
+        reasons = self.wiring.why_unfaithful(), *self.complaints(), *sorted(self._guesses)
+        return "; ".join(filter(None, reasons))
 
     @property
     def awaits_a_death(self) -> bool:

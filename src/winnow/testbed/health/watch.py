@@ -2,6 +2,7 @@
 names one that does not come back or has stopped reading. Nothing here waits.
 """
 
+from collections.abc import Collection
 from math import inf
 
 from winnow.testbed.channels.control import ControlPort
@@ -109,9 +110,14 @@ class HealthWatch:
             return 0.0
         return max(latest_s + self._check.startup_s - deployment.now_s, 0.0)
 
-    def probe_replicas(self, at_once: int | None = None) -> list[ControlPort]:
+    def probe_replicas(
+        self, at_once: int | None = None, only: Collection[int] | None = None
+    ) -> list[ControlPort]:
         """Gives each replica that no fault hinders something to read. Returns their ports."""
         ports = [port for port in self._ports if self._may_read(port.replica)]
+        ports = [
+            port for port in ports if only is None or (port.replica in only and port.is_serving)
+        ]
         for port in ports:
             port.probe(at_once, may_be_waiting=not self._deployment.are_all_in_service)
             self.has_probed = True
@@ -126,16 +132,6 @@ class HealthWatch:
             if not port.is_standing_by or self._served_last(port):
                 return f"replica {port.replica} had stopped reading from its switches"
         return "the controller has said nothing on its new connections" if self._is_mute() else ""
-
-    def warn_of_the_unread(self) -> None:
-        """Call it before a fault that may end a deadlock, if no probe can be sent."""
-        deployment = self._deployment
-        for port in self._ports if deployment.options.watches_out_grace else ():
-            if self._may_read(port.replica) and port.has_left_any_unread:
-                deployment.recording.warn(
-                    f"a deadlock of replica {port.replica} is not ruled out: it had messages "
-                    "unread before a fault, but may have been waiting for another machine"
-                )
 
     def leaves_switches_waiting(self, port: ControlPort) -> bool:
         """Whether a replica that should serve the switches listens, but has no connection to any.

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_violated
 from winnow.testbed.testbed import Testbed
 from winnow.trace.outcome import Reason, RunOutcome
+from winnow.trace.violation import Violation
 
 _AT_ONCE_IN_GRACES = 0.05
 _UNTIMED = RunOutcome(Reason.SHORT_OF_CPU, "hosts were cut off, and the controller had no CPU")
@@ -35,14 +36,40 @@ def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> S
         return max((port.half_open.noticed_by_s(check.startup_s) for port in ports), default=0.0)
 
     def is_over() -> bool:
-        # `is_violated` runs no command, so it cannot tell that a command's violation is over.
-        commands = {each.name for each in check.declared if each.command}
-        is_watched = settled.violation is not None and settled.violation.invariant not in commands
-        is_mended = is_watched and not is_violated(testbed)
-        return is_mended or testbed.now_s >= noticed_by_s()
+        return _is_mended(testbed, settled.violation) or testbed.now_s >= noticed_by_s()
 
     is_unsound = (settled.violation or settled.unjudged) and not testbed.crash
     if not is_unsound or noticed_by_s() <= began_s + _AT_ONCE_IN_GRACES * check.grace_s:
         return settled
     testbed.run_until(is_over, began_s + check.startup_s - testbed.now_s)
     return settle_once()
+
+
+def after_any_loading(
+    testbed: Testbed, settled: Settled, settle_once: Callable[[], Settled]
+) -> Settled:
+    """Gives a restarted replica the rest of `startup`, if the violation may be due to its loading.
+
+    A violation that ends in that time gets no verdict, since a replica that had loaded and was late
+    looks just the same.
+    """
+    violation = settled.violation
+    loading = testbed.referee.may_be_loading(violation) if violation and not testbed.crash else []
+    if not (violation and loading):
+        return settled
+    loaded_by_s = max(each.started_s for each in loading) + testbed.target.check.startup_s
+    testbed.run_until(lambda: _is_mended(testbed, violation), loaded_by_s - testbed.now_s)
+    later = settle_once()
+    if later.violation:
+        return settled if later.violation.invariant == violation.invariant else later
+    why = (
+        f'"{violation.invariant}" did not hold within `grace`, but {loading[0]} had just been '
+        "started again, and may still have been loading (a `ready` condition would tell)"
+    )
+    return Settled(None, later.was_starved, unjudged=RunOutcome(Reason.NOT_READY, why))
+
+
+def _is_mended(testbed: Testbed, violation: Violation | None) -> bool:
+    # `is_violated` runs no command, so it cannot tell that a command's violation is over.
+    commands = {each.name for each in testbed.target.check.declared if each.command}
+    return bool(violation and violation.invariant not in commands and not is_violated(testbed))

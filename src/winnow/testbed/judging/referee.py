@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.judging.leaks import LeakWatch
 from winnow.testbed.judging.outages import OutageWatch
+from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import Readiness
 from winnow.trace.targets.target import AT_ONCE, HITLESS, NEVER
@@ -23,6 +24,7 @@ class Referee:
         self._network, self._quiet = deployment.network, deployment.quiet
         self._check = deployment.target.check
         self._sound_s = inf  # when a settle last found no violation
+        self._proven_s = inf  # the same, if its majority needed the replicas that had just started
         self._leak_watch = LeakWatch(self._network, self._deployment.target)
         self.outages = OutageWatch(deployment)
         # A search's replays report no longest outage, and can spare the work.
@@ -112,22 +114,38 @@ class Referee:
     def note_sound(self) -> None:
         """Notes that the network has settled, and has been judged to have no violation."""
         self._sound_s = self._deployment.now_s
+        if self._proven_s == inf or self._unproven_voters():
+            self._proven_s = self._sound_s
         self._network.give_up_frames()
         if self._times_outages:
             self.outages.note_sound()
         if self._seeks_real_leaks:
             self._leak_watch.note_settled(self._quiet.idle_clock_s)
 
-    def warn_of_the_restarted(self) -> None:
-        """Call it when a violation has outlasted `grace`."""
-        deployment = self._deployment
-        since_s = max(self._sound_s, deployment.now_s - self._check.startup_s)
-        for member in (each.main for each in deployment.replicas):
-            if member.is_alive and member.started_s > since_s and member.spec.ready == Readiness():
-                deployment.recording.warn(
-                    f"{member} had just been started again, and may still have been loading (a "
-                    "`ready` condition would tell)"
-                )
+    def may_be_loading(self, violation: Violation) -> list[Member]:
+        """The restarted replicas without which this violation would not count, if nothing shows
+        that they have loaded. One may greet its switches, or listen as a standby, before that.
+        """
+        if violation.invariant in {each.name for each in self._check.declared}:
+            return self._started_after(self._sound_s) or self._unproven_voters()
+        return self._unproven_voters()
+
+    def _unproven_voters(self) -> list[Member]:
+        deployment, unproven = self._deployment, self._started_after(self._proven_s)
+        numbers = {each.id.machine for each in unproven}
+        if unproven and deployment.is_majority(
+            lambda number: number not in numbers and deployment.is_healthy(number)
+        ):
+            return []
+        return unproven
+
+    def _started_after(self, time_s: float) -> list[Member]:
+        since_s = max(time_s, self._deployment.now_s - self._check.startup_s)
+        return [
+            member
+            for member in (each.main for each in self._deployment.replicas)
+            if member.is_alive and member.started_s > since_s and member.spec.ready == Readiness()
+        ]
 
     @property
     def idle_invariants(self) -> tuple[str, ...]:

@@ -12,6 +12,7 @@ makes a loop. The invariants hold at 2 s, but that proves nothing, so the settle
 the loop. If the controller needed a minute, the settle would end unjudged after 8 s.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from math import inf
 from typing import NoReturn
@@ -205,7 +206,6 @@ def settle(
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
                     return Settled(None, unjudged=_CALL_WAITS)
-                testbed.referee.warn_of_the_restarted()
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
@@ -226,11 +226,30 @@ def probe_in_mid_run(testbed: Testbed) -> list[ControlPort]:
     return testbed.health.probe_replicas(at_once=_PROBED_AT_ONCE_IN_MID_RUN)
 
 
-def look_for_deadlock(testbed: Testbed) -> Settled:
-    """Probes the replicas in the middle of a run. If one reads nothing, the run is unjudged."""
+def _probe_during_a_fault(testbed: Testbed, victims: Collection[int]) -> None:
+    """A replica that reads nothing now may rightly be waiting for the fault to end. So it is only
+    suspected, and costs the run its verdict if it loses its connections before it has read.
+    """
+    probed = testbed.health.probe_replicas(_PROBED_AT_ONCE_IN_MID_RUN, victims)
+    if not probed:
+        return
+    grace_s = testbed.target.check.grace_s
+    clock = GraceClock(testbed, LONGEST_IN_GRACES * grace_s)
+    while (probed := [it for it in probed if not it.has_read_probe()]) and not testbed.crash:
+        if (left_s := grace_s - clock.elapsed_s()) <= 0 or clock.is_exhausted():
+            break
+        testbed.run_once(left_s + SHORTEST_S)
+    for port in probed:
+        port.suspect()
+
+
+def look_for_deadlock(testbed: Testbed, victims: Collection[int]) -> Settled:
+    """Probes the replicas in the middle of a run, before the `victims` are cut off. If one reads
+    nothing, the run is unjudged.
+    """
     probed = probe_in_mid_run(testbed)
     if not probed:
-        testbed.health.warn_of_the_unread()
+        _probe_during_a_fault(testbed, victims)
         return Settled(None)
     patience_s = LONGEST_IN_GRACES * testbed.target.check.grace_s + testbed.target.check.warmup_s
     patience_s += testbed.health.startup_left_s
@@ -270,9 +289,7 @@ def _judge_by_commands(testbed: Testbed, clock: GraceClock, grace_s: float) -> S
         return Settled(None, was_starved=True, unjudged=too_slow)
     if violation and testbed.proxy.has_waiting_calls and not testbed.crash:
         return Settled(None, unjudged=_CALL_WAITS)
-    if violation and not testbed.crash:
-        testbed.referee.warn_of_the_restarted()
-    elif not violation:
+    if not violation:
         testbed.referee.note_sound()
     return Settled(violation, unjudged=_why_dead(testbed))
 
