@@ -528,7 +528,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A job that was open in an upgrade waited for ever on two workers](bugs/an-old-survey-held-up-a-job.md)
 - [One unfit machine failed a search while the others were paused](bugs/one-unfit-machine-failed-a-search.md)
 - [Old and new stores could not talk, and nothing said so](bugs/two-releases-claimed-one-protocol.md)
-- [Three times, four stores in a test did not resume](bugs/four-stores-did-not-resume.md)
+- [Four stores did not resume after two were lost](bugs/four-stores-did-not-resume.md)
 - [Three sound stores wait for all five after a third fault has passed](bugs/three-stores-wait-after-a-third-fault.md)
 - [Three stores waited for all five, if two were lost just as an epoch began](bugs/three-stores-waited-after-a-loss-as-an-epoch-began.md)
 - [Three tests counted on winning a race of 5 ms](bugs/three-tests-counted-on-winning-a-race.md)

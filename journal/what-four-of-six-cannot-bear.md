@@ -25,12 +25,28 @@ It passed 70 of 71 of the ledger's tests that we ran. In the other, `test_six_st
 By our reading, the leader has noticed its revert and is in doubt, so one sure store alone vouches for the write. That is the very case in which the patch must wait.
 
 So it trades a promise for that case, and its pause reaches the coordinators' leases of 8 s. It is not in the model, and was not run on a whole farm. We have not adopted it.
+
+Nor can any other change of the writes keep both promises. Let the cut of E and F last for as long as the design needs, so that A, B, C and D acknowledge writes alone, as R1 asks. Then take two histories:
+
+| | Harmless | Harmful |
+|---|---|---|
+| At the time t | nothing is written | a write is acknowledged |
+| C | runs on | is put back to t, and cannot notice it |
+| D | restarts | restarts with its disk of t |
+| Then | A and B are lost, and the cut heals | the same |
+
+C, D, E and F have the same disks and memories in both, so they act alike. R17 says that they go on in the first. Only a write that took longer than any unnoticed revert, 5 s, would tell the two apart, and that would be every write while two stores are lost.
+`lose_two_as_a_long_cut_heals` in `test_reverts.py` plays both. So the choice is between R17, and counting a short revert as both bad disks. The guarantees do the second.
+
 Five voters do not have this fault, since they wait with two absent.
 
 ## Old machines that were declared erased
 
-Say that five voters are replaced in turn, and their old machines are declared erased. If they start again with their disks and files, beside a coordinator of that time, they see just what they would after a power cut with one store gone.
-They call only each other, so nothing that the present farm has done can reach them. They must go on in the one case, and so they do in the other. What they acknowledge is not on the present farm.
+Two voters are replaced while a third is down, which the farm allows only once an old machine has been declared erased. Both old machines run again all the same, beside that third store and two stores whose disks are from before.
+These five have the very disks and files that they would have after an earlier power cut, with the sixth gone. They call no machine that knows better. R15 makes them go on in the one case, and so they do in the other, without the later writes.
+The second case of `test_two_old_machines_make_no_quorum_with_two_old_disks_and_a_store_that_was_down` shows it.
+
+We had thought that five old machines which were replaced one by one would do the same. They waited, when we tried it: each had saved the replacements before its own, and told the others.
 
 Only two things could prevent it. One is never to accept `--erased`, which allows a farm two replaced places in its life. The other is to let a list of members expire, so that a farm waits for its operator after any long outage, and trusts its clocks.
 We keep the operator's word, and the guarantees state it.

@@ -15,28 +15,37 @@ from winnow.farm.storage.ledger.epochs import decree
 pytestmark = pytest.mark.anyio
 
 
-async def replace(farm: Voters, name: str) -> None:
+async def replace(farm: Voters, name: str, is_declared_erased: bool = False) -> None:
     await farm.kill(name)
     shutil.move(farm.folder / name, farm.folder / f"old-{name}")
     stores = tuple(
         structs.replace(with_a_new_identity(each), host="127.0.0.2") if each.name == name else each
         for each in farm.access.stores
     )
-    farm.access = structs.replace(farm.access, stores=stores)
+    sole = tuple(each.identity for each in stores if each.name == name and is_declared_erased)
+    farm.access = structs.replace(farm.access, stores=stores, sole=sole)
     await farm.start(name)
 
 
-async def replace_two_while_store4_is_down(farm: Voters) -> None:
+async def replace_two_while_store4_is_down(farm: Voters, is_declared_erased: bool = False) -> None:
     """Returns once the second new machine has been admitted, or has been told to wait."""
     await farm.kill("store4")
-    await replace(farm, "store6")
+    await replace(farm, "store6", is_declared_erased)
     await farm.whole()
     await replace(farm, "store5")
     await until(lambda: (it := farm.report("store5")).is_whole or "for store4" in it.detail)
 
 
+TAKES_THE_OPERATORS_WORD = pytest.mark.xfail(
+    reason="to these five it looks like a power cut", raises=pytest.fail.Exception, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "is_declared_erased", [False, pytest.param(True, marks=TAKES_THE_OPERATORS_WORD)]
+)
 async def test_two_old_machines_make_no_quorum_with_two_old_disks_and_a_store_that_was_down(
-    tmp_path: Path,
+    tmp_path: Path, is_declared_erased: bool
 ) -> None:
     async with running_voters(tmp_path, 6) as farm:
         first = farm.access
@@ -46,7 +55,7 @@ async def test_two_old_machines_make_no_quorum_with_two_old_disks_and_a_store_th
             shutil.copytree(tmp_path / name, tmp_path / f"old-{name}")
         await farm.start("store1", "store2")
         await farm.whole()
-        await replace_two_while_store4_is_down(farm)
+        await replace_two_while_store4_is_down(farm, is_declared_erased)
         await farm.write("store1", "acknowledged")
 
         # Two disks may be bad, and that of a new machine is one of them until its store is whole.

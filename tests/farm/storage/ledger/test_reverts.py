@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import itertools
 import shutil
 import signal
@@ -119,6 +120,33 @@ async def test_four_stores_go_on_if_one_restarted_during_a_cut_and_two_are_lost_
         await farm.write(cut_off, "after", RESUMPTION_S)
 
 
+async def test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_late(
+    tmp_path: Path,
+) -> None:
+    """After a cut, TCP still delivers what a process had sent before it was killed."""
+    async with running_voters(tmp_path, 6) as farm:
+        *others, restarted, lost, also_lost = await farm.whole()
+        await farm.kill(lost, also_lost)
+        late = farm.voters[restarted].greeter._hello()
+        await farm.kill(restarted)
+        await farm.start(restarted)
+        await farm.whole()
+        for name in others:
+            greeter = farm.voters[name].greeter
+            await greeter.answer(late)
+            await greeter.answer(farm.voters[restarted].greeter._hello())
+        await farm.write(restarted, "after", RESUMPTION_S)
+
+
+async def test_a_pause_of_the_tests_own_process_is_no_fault_of_the_voters_in_it(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        await farm.kill("store5", "store6")
+        ctypes.PyDLL("libc.so.6").sleep(int(LAPSE_S + 1))  # which holds up every thread
+        await farm.write("store1", "after", RESUMPTION_S)
+
+
 async def pause(rig: Rig, *names: str) -> None:
     rig.signal(signal.SIGSTOP, *names)
     await asyncio.sleep(LAPSE_S + 1)
@@ -146,6 +174,17 @@ async def test_four_stores_go_on_though_one_pauses_or_restarts_after_two_were_lo
         leader = await six.leader()
         await fault(six, leader if number < 2 else max(set(six.stores[2:]) - {leader}))
         await assert_writes_resume(six, f"after.{number}")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth(six: Rig) -> None:
+    """Two of them may have written more with the lost two, and then been reverted."""
+    await save_things(six)
+    await six.kill("store5", "store6")
+    await pause(six, *six.stores[:4])
+    await six.wait_for(lambda each: "waiting for store5, store6" in each.detail, *six.stores[:4])
+    six.start("store5")
+    await assert_writes_resume(six, "after")
     assert await entries_of(six) == ENTRIES
 
 
@@ -181,6 +220,40 @@ async def test_three_of_five_acknowledge_nothing(tmp_path: Path) -> None:
         names = await farm.whole()
         farm.cut_off(names[3:])
         assert not await farm.try_to_write(names[:3], "on three disks")
+
+
+async def lose_two_as_a_long_cut_heals(farm: Voters, is_a_write_undone: bool) -> list[str]:
+    """Gives what the four that are left answer. Their disks and memories are alike either way."""
+    leader, holder, reverted, restarted, *laggards = await farm.whole()
+    farm.cut_off(laggards)
+    await farm.write(leader, "before")
+    await asyncio.sleep(2 * LAPSE_S)
+    reverts = [farm.snapshot(name, is_noticed=False) for name in (reverted, restarted)]
+    if is_a_write_undone:
+        await farm.write(leader, "forgotten")
+    farm.cuts = {frozenset(pair) for pair in itertools.combinations(farm.names, 2)}
+    if is_a_write_undone:
+        await asyncio.gather(*(revert() for revert in reverts))
+    await farm.kill(restarted)
+    await farm.start(restarted)
+    farm.cut_off([leader, holder])
+    return await farm.entries(reverted, RESUMPTION_S)
+
+
+async def test_four_stores_go_on_if_one_restarts_and_two_are_lost_as_a_long_cut_heals(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        assert await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=False) == ["before"]
+
+
+@pytest.mark.xfail(reason="it looks like the case above", raises=AssertionError, strict=True)
+async def test_a_short_revert_beside_an_old_disk_loses_nothing_to_two_laggards(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        with contextlib.suppress(TimeoutError):
+            assert "forgotten" in await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=True)
 
 
 @pytest.mark.xfail(reason="it looks like a restart", raises=AssertionError, strict=True)

@@ -79,6 +79,8 @@ class Witnesses:
         self._standstill_s = 0.0
         self._echoes: dict[str, Stamp] = {}
         self._memories: dict[str, Stamp] = {}
+        # Greetings can overtake each other, so a peer's last one may be from its run before.
+        self._heard_runs: set[tuple[str, Run]] = set()
         # Of each peer: a greeting that it sent, and the one of ours that it had heard by then.
         self._exchanges: dict[str, tuple[Stamp, Stamp]] = {}
         self._acquaintances: set[str] = set()
@@ -119,6 +121,7 @@ class Witnesses:
             self._acquaintances.discard(peer)
             self._met_at_s[peer] = now_s
         self._echoes[peer] = greeting.stamp
+        self._heard_runs.add((peer, greeting.stamp.run))
         echo = greeting.echoes.get(self._name)
         if echo is None or echo.run != self._run or now_s - echo.clock_s > LAPSE_S:
             return False
@@ -141,7 +144,7 @@ class Witnesses:
         if (memory := greeting.memories.get(self._name)) is None:
             return False
         # It counts us as in touch only after we have heard it, in the run that it is in now.
-        is_unheard = peer not in self._echoes or self._echoes[peer].run < greeting.stamp.run
+        is_unheard = (peer, greeting.stamp.run) not in self._heard_runs
         was_never_sent = memory > Stamp(self._run, self._greeted_at_s)
         return was_never_sent or (memory.run == self._run and is_unheard)
 
