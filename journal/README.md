@@ -199,6 +199,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A replay did not keep an order that its scenario had forced](bugs/a-replay-dropped-a-written-ordering.md)
 - [A replay left out the time before the first input](bugs/a-replay-dropped-the-first-wait.md)
 - [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
+- [A replica that was not yet upgraded brought blame on the new build](bugs/an-old-replica-brought-blame-on-the-new-build.md)
 - [A result's only input was called needed though the bug needed only time](bugs/an-only-input-was-called-needed.md)
 - [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
 - [A run had a verdict though the switch could not do as it was told](bugs/unsupported-commands-left-a-verdict.md)
@@ -207,6 +208,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [All forbidden lines of a structured log were one violation](bugs/forbidden-lines-of-a-structured-log-were-all-one.md)
 - [An error that had moved into a timer's thread was called fixed](bugs/an-error-in-another-guise-was-fixed.md)
 - [An export aimed at another replica than its result](bugs/an-export-aimed-at-another-backup.md)
+- [An image or a template changed what judged its build](bugs/a-build-changed-its-own-judge.md)
 - [Careless commands were carried out that Open vSwitch refuses](bugs/careless-commands-were-carried-out.md)
 - [Disagreements on different things were one violation](bugs/disagreements-on-different-things-were-one.md)
 - [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
@@ -507,10 +509,12 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The storage of `winnow fuzz --keep-going` confirmed writes that it had not synced, and served damaged blobs](bugs/one-folder-storage-did-not-sync.md)
 - [The stores were whole on a bucket that refused writes](bugs/whole-on-a-bucket-that-refused-writes.md)
 - [A damaged object in a bucket hid the sound copy that was submitted to mend it](bugs/a-damaged-object-hid-a-sound-one.md)
+- [What a router did to its kernel was neither judged nor undone](bugs/a-routers-kernel-was-not-all-seen.md)
 - [With `--upgrade-from`, a build was blamed or passed without being run](bugs/a-build-was-judged-without-being-run.md)
 - [`--jobs 1` ran several replays at a time](bugs/jobs-was-exceeded-by-sleeping-replays.md)
 - [`--max-replays` was exceeded threefold if a crash had a random word](bugs/repeated-runs-passed-the-budget.md)
 - [`bisect` blamed the commit that moved the target file](bugs/bisect-blamed-the-move-of-a-target-file.md)
+- [`bisect` dated a bug by a like crash that came much later](bugs/bisect-dated-a-bug-by-a-late-crash.md)
 - [`bisect` hung or crashed on ordinary repositories](bugs/bisect-waited-for-a-builds-daemon.md)
 - [`bisect` named a commit from before the good one](bugs/bisect-went-back-past-the-good-commit.md)
 - [`fuzz --keep-going` hid the trace of a violation that got no verdict](bugs/keep-going-hid-an-unjudged-violation.md)

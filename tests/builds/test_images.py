@@ -18,9 +18,11 @@ from winnow.builds.images import pack_image
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Fuzzed
+from winnow.fixes.comparable import comparable_build
 from winnow.onboarding.compose import ComposeFile
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.image_keys import ENTRY_POINT
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.targets.target_file import load_target
@@ -263,3 +265,24 @@ services:
 def test_an_images_private_files_keep_their_permissions(made: Path, tmp_path: Path) -> None:
     script = "print('said', *(oct(os.stat(it).st_mode)[-3:] for it in ('/keys', '/keys/private')))"
     assert _said_in_an_image(made, tmp_path, script) == ["700 600"] * 2
+
+
+def test_a_new_image_cannot_pin_a_seed_that_the_recording_drew(tmp_path: Path) -> None:
+    old = _target_with(tmp_path, saved_image({"a": b""}, Cmd=["/a"]))
+    new = _target_with(
+        tmp_path, saved_image({"a": b""}, Cmd=["/a"], Env=["PYTHONHASHSEED=0", "A=b"])
+    )
+    assert [each.variables for each in comparable_build(old, new).images] == [{"A": "b"}]
+
+
+def test_an_invariant_runs_outside_the_image_though_prepare_has_the_same_command(
+    made: Path, tmp_path: Path
+) -> None:
+    keys = f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(""))}'
+    (tmp_path / "target.toml").write_text(keys)
+    command = (str(PYTHON), "-c", "import os; os.environ['WORD']")
+    check = replace(toy().check, declared=(DeclaredInvariant("inside", command=command),))
+    violation = run(
+        tmp_path, replace(_loaded(tmp_path), prepare=command, check=check)
+    ).summary.violation
+    assert violation and violation.invariant == "inside"

@@ -47,7 +47,7 @@ def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:
 def _verdicts_of(target: Target) -> list[str | None]:
     with ExitStack() as resources:
         judge = Judge(target, Workspace(target, load_topology("ring:3"), resources))
-        judge.set_up([], {}, lambda *_: None)
+        judge.set_up([], {}, lambda *_: None, lambda *_: None)
         return [function(None) for function in judge.functions().values()]
 
 

@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.cli.test_commands import as_json
-from tests.fixes.scripted import DOWN, build, quickly_checked, record
+from tests.fixes.scripted import DOWN, UP, build, quickly_checked, record
 from winnow import api
+from winnow.fixes.bisecting import bisect
 from winnow.trace import standalone
 from winnow.trace.file import read_trace
 
@@ -71,3 +72,41 @@ def test_regress_finds_a_standalone_result_under_any_name(tmp_path: Path) -> Non
     bugs.mkdir()
     (bugs / "bug-17").write_bytes(standalone.MAGIC + len(data).to_bytes(8) + data)
     assert as_json("regress", bad, bugs, status=1)["back"] == 1
+
+
+def test_a_replica_that_is_not_yet_upgraded_brings_no_blame_on_the_new_build(
+    tmp_path: Path,
+) -> None:
+    old = build(tmp_path / "old", "replica and crash()", replicas=3)
+    new = build(tmp_path / "new", "pass", replicas=3)
+    trace = upgrading(old, new, UPGRADE, {"do": "settle"}, DOWN)
+    report = quickly_checked(trace, new)
+    assert (report.verdict, "fails so by itself" in report.reason) == ("inconclusive", True)
+    assert quickly_checked(trace, old).verdict == "still-there"
+
+
+def test_a_bug_that_only_the_upgraded_replica_has_is_still_there(tmp_path: Path) -> None:
+    old, new = build(tmp_path / "old", "pass"), build(tmp_path / "new", "crash()")
+    trace = upgrading(old, new, UPGRADE, {"do": "settle"}, DOWN)
+    assert quickly_checked(trace, new).verdict == "still-there"
+
+
+def test_bisection_blames_no_build_for_a_like_crash_that_comes_only_long_afterwards(
+    tmp_path: Path,
+) -> None:
+    timer = "asyncio.get_running_loop().call_later(20, crash)"
+    builds = [build(tmp_path / "v1", "pass", timer), build(tmp_path / "v2", "crash()", timer)]
+    trace = record(builds[1], DOWN)
+    found = bisect(2, lambda at: quickly_checked(trace, builds[at]))
+    assert [(each.build, each.verdict) for each in found.probes] == [(1, "bad"), (0, "unknown")]
+    assert found.suspects == [0, 1]
+
+
+def test_a_scenario_does_not_pass_if_its_last_change_of_the_network_was_never_judged(
+    tmp_path: Path,
+) -> None:
+    cut = {"do": "channel-down", "switch": 3, "replica": 0}
+    target, scenario = build(tmp_path / "toy", "pass"), tmp_path / "scenario.jsonl"
+    for last, ending in (([cut], "clean"), ([UP, cut], "unknown")):
+        scenario.write_text("\n".join(map(json.dumps, [DOWN, {"do": "settle"}, *last])))
+        assert api.record(target, "ring:4", scenario).summary.outcome.ending == ending

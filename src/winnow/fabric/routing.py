@@ -60,6 +60,7 @@ class RoutedNetwork(Network):
         self._routes: dict[int, list[KernelRoute]] = {}  # of each router, the preferred first
         self._choices: dict[tuple[int, int], _Choice] = {}  # by router and destination
         self._chosen_at_revision = -1
+        self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
         super().__init__(topology, 1, Switches(), lambda number, *_: _Router(number, self))
 
@@ -73,6 +74,16 @@ class RoutedNetwork(Network):
         self.changes += 1
         self.revision += 1
         self._routes.pop(switch, None)
+
+    def note_shut_ports(self, switch: int, ports: set[int]) -> None:
+        """Takes the ports whose interfaces the router itself has taken down."""
+        self.revision += ports != self.shut_ports[switch]
+        self.shut_ports[switch] = ports
+
+    def has_carrier(self, switch: int, port: int) -> bool:
+        ends = filter(None, ((switch, port), self.wiring.far_ends[switch][port]))
+        is_shut = any(its_port in self.shut_ports[router] for router, its_port in ends)
+        return self.wiring.is_port_up(switch, port) and not is_shut
 
     def expect(self, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
         super().expect(rules, traffic)
@@ -102,7 +113,7 @@ class RoutedNetwork(Network):
 
     def _fate_beyond(self, switch: int, port: int, address: int) -> _Fate:
         wiring = self.wiring
-        if not wiring.is_port_up(switch, port):
+        if not self.has_carrier(switch, port):
             return _Fate.IS_LOST
         if far_end := wiring.far_ends[switch][port]:
             return self.choice_at(far_end[0], address).fate
@@ -134,6 +145,8 @@ class _Router:
         self._number, self._network = number, network
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
+        if in_port in self._network.shut_ports[self._number]:
+            return Forwarding(dropped="disabled-port")
         _, port, rule = self._network.choice_at(self._number, IPV4_DST.read(frame.headers))
         exits = [] if port is None else [(port, frame)]
         dropped = "" if exits else "drop-entry" if rule else "no-entry"

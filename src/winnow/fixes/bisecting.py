@@ -44,7 +44,9 @@ def bisect(builds: int, check: Callable[[int], FixReport]) -> Bisection:
 
     def probe(build: int) -> BisectionStep:
         report = check(build)
-        return BisectionStep(build, _STANDINGS[report.verdict], report.counts, report.reason)
+        # A late hit refutes a fix, but may be another bug's timer, and so dates nothing.
+        standing = "unknown" if report.came_only_later else _STANDINGS[report.verdict]
+        return BisectionStep(build, standing, report.counts, report.reason)
 
     probes = [probe(builds - 1)]
     if probes[0].verdict != "bad":

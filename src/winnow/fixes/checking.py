@@ -212,6 +212,7 @@ class BugCheck:
             ],
             count([attempt for each in made for attempt in each.of_new]),
             round(sum(attempt.seconds for each in made for attempt in (*each.old, *each.new)), 3),
+            came_only_later={bool(each.ending_s) for each in made if each.hits} == {True},
         )
 
     def _hit(self) -> str:

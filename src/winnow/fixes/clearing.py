@@ -28,6 +28,7 @@ from winnow.fixes.neighbourhood import (
 from winnow.fixes.pairs import PairedReplays, hits_among
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite, VariedTrace
 from winnow.fixes.reports import FixReport
+from winnow.fixes.upgrading import unless_of_the_old_build
 from winnow.minimize.certificate import read_certificate
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, ReplayPlan
@@ -63,10 +64,13 @@ def check_bugs(
     build's own judge instead.
     """
     deadline_s = time.monotonic() + budget_s
-    copies = {bug: tee(traces) for bug, traces in bugs.items()}
+    copies = {bug: tee(traces, 3) for bug, traces in bugs.items()}
     compare = partial(_compare, site=site, assurance=assurance, deadline_s=deadline_s, pace=pace)
     checks = compare({bug: copies[bug][0] for bug in bugs}, build)
     reports = {bug: check.report() for bug, check in checks.items()}
+    for bug in (bug for bug in bugs if reports[bug].verdict == "still-there"):
+        result, times = next(copies[bug][2]), assurance.hits_needed
+        reports[bug] = unless_of_the_old_build(reports[bug], result, build, site, times)
     if build.judge:
         return {bug: replace(report, judge="named") for bug, report in reports.items()}
     unfit = {}

@@ -15,6 +15,7 @@ import re
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from winnow.builds.records import Image
 from winnow.replay.plan import stored_plan
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -156,7 +157,7 @@ def _with_code_of(judge: Target, build: Target) -> Target:
 def _surroundings(target: Target, with_files: bool) -> object:
     """All of a target that can bear on what one of its commands does."""
     variables = target.env, target.lists, [(each.name, each.env) for each in target.processes]
-    files = ({*target.files}, target.prepare_commands) if with_files else None
+    files = ({*target.files}, target.prepare_commands, target.routers) if with_files else None
     return variables, target.bundle, target.install, files
 
 
@@ -247,13 +248,23 @@ def _with_seeds_drawn(recorded: Target, build: Target) -> Target:
         drawn = set(recorded.drawn_seeds) - set(old_env)
         return {name: value for name, value in env.items() if name not in drawn}
 
+    def unpinned_image(image: Image | None, old: Image | None) -> Image | None:
+        pinned = old.variables if old else {}
+        return image and replace(image, variables=unpinned(image.variables, pinned))
+
     old_envs = {each.name: each.env for each in recorded.processes}
+    old_images = {each.name: each.image for each in recorded.processes}
     return replace(
         build,
         env=unpinned(build.env, recorded.env),
+        image=unpinned_image(build.image, recorded.image),
         seeds=tuple(dict.fromkeys(build.seeds + recorded.seeds)),
         processes=tuple(
-            replace(each, env=unpinned(each.env, old_envs.get(each.name, {})))
+            replace(
+                each,
+                env=unpinned(each.env, old_envs.get(each.name, {})),
+                image=unpinned_image(each.image, old_images.get(each.name)),
+            )
             for each in build.processes
         ),
     )

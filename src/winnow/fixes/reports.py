@@ -38,6 +38,7 @@ class FixReport(Struct, frozen=True):
     counts: Counts = Counts()  # of all the replays on the new build
     seconds: float = 0.0  # that the replays on both builds took, added up
     judge: JudgeName = "recorded"  # under which the two builds were compared
+    came_only_later: bool = False  # all its hits were in variations with a longer ending
 
 
 def verdict_on(*reports: FixReport) -> outcome.Verdict:

@@ -126,6 +126,7 @@ class Run:
         self.obstacle: RunOutcome | None = None  # what first kept the run from being judged
         self._ran_only_old_build = bool(header.target.upgrade_from)
         self._applied: list[int] = []  # the numbers of the inputs
+        self._rewired_after = 0  # how many of those had gone in at the network's last change
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
         self._has_seemed_deadlocked = False
@@ -261,6 +262,8 @@ class Run:
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         self._applied.append(number)
+        if KINDS[line.do].rewires:
+            self._rewired_after = len(self._applied)
         self._ran_only_old_build &= line.do != "controller-upgrade"
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
@@ -449,6 +452,9 @@ class Run:
         settled = [name for name in testbed.target.check.names if name not in AT_ONCE]
         if settled and {*settled} <= {*self._idle_invariants()}:
             lacks.append(f'the invariant "{settled[0]}" judged nothing: {_ENDED_UNJUDGED}')
+        judged_after = max(self._checked_after.get(name, 0) for name in (*settled, ""))
+        if settled and judged_after < self._rewired_after and self.header.made_by != "fuzz":
+            lacks.append(f"the network's last change was not judged: {_ENDED_UNJUDGED}")
         if self._ran_only_old_build:
             lacks.append("the new build never ran, since no `controller-upgrade` went in")
         if needs_input and not testbed.inputs:

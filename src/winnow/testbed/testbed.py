@@ -15,6 +15,7 @@ What a replica's silence means is decided in health/, and what is violated in ju
 
 from collections.abc import Callable
 from math import inf
+from pathlib import Path
 
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.clock.steering import ClockSteering
@@ -31,6 +32,7 @@ from winnow.testbed.processes.process import Process
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
 
 # How long to wait before looking whether the controller is idle. It doubles with each look.
 _FIRST_LOOK_S = 0.0002
@@ -335,12 +337,16 @@ class Testbed(Deployment):
     def prepare_judge(self) -> None:
         if self.target.judge:
             lists = self.addresses.filled_lists(self.target.author.lists)
-            self.judge.set_up(self.machines, lists, self._run_prepare)
+            self.judge.set_up(self.machines, lists, self._run_prepare, self.write_templates)
+
+    def write_templates(self, build: Target, place_of: Callable[[str], Path]) -> None:
+        """Fills in a build's `[routers.files]`, at the place of each machine's {state_dir}."""
 
     def _run_prepare(
         self, member: Member, command: tuple[str, ...], of_judge: CommandContext | None = None
     ) -> None:
-        run = self._await_command(member.run(command, context=of_judge or member.own_context))
+        context = of_judge or member.own_context
+        run = self._await_command(member.run(command, context=context, in_image=True))
         if run.exit_status != 0 and not self.crash:
             whose = "the judge's " if of_judge else ""
             what = f"{whose}`prepare` {run.ending} for {member}. The end of its output:"

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from winnow import api
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
@@ -117,8 +118,19 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         (f"{ROUTE}; ip rule add to 10.0.0.0/8 blackhole", "policy rules"),
         (f"{ROUTE}; ip rule del lookup main", "policy rules"),
         ("ip link add near up type veth peer far", "the veth interface near"),
+        ("ip route add default via 192.0.2.9 dev eth1 onlink", "a route by 192.0.2.9"),
+        (f"{ROUTE}; ip route add blackhole 10.0.0.2 table local", "routes of its own in the local"),
+        (f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0", "a port in a bridge"),
     ],
-    ids=["correct by a rule", "broken by a rule", "broken for want of a rule", "another device"],
+    ids=[
+        "correct by a rule",
+        "broken by a rule",
+        "broken for want of a rule",
+        "another device",
+        "a gateway that is nobody",
+        "the local table",
+        "a bridge",
+    ],
 )
 def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(
     tmp_path: Path, script: str, named: str
@@ -190,3 +202,46 @@ def test_a_datagram_from_a_declared_port_arrives_from_that_port(tmp_path: Path) 
     text = TARGET % (f'{sys.executable} -c "{code}" && {ROUTE}', f"{REACH}\nwarmup = 2")
     text = text.replace("[check]", "ports = { rip = { port = 520 } }\n[check]")
     assert run(tmp_path, text, {"do": "settle"}).outcome.ending == "clean"
+
+
+def test_a_reboot_forgets_addresses_and_devices_and_opens_a_shut_port(tmp_path: Path) -> None:
+    boot = "set -e; ip address add 192.0.2.1/32 dev lo; ip link add near type veth peer far"
+    summary = run(
+        tmp_path,
+        TARGET % (boot, ONLY_CRASHES),
+        shell(1, "ip link set eth1 down; ip address flush dev eth1"),
+        {"do": "switch-down", "switch": 1},
+        {"do": "switch-up", "switch": 1},
+        {"do": "settle"},
+        shell(1, "ip link show eth1 | grep LOWER_UP; ip address show eth1 | grep 100.64.1.2/31"),
+    )
+    assert (summary.failed_inputs, summary.outcome.ending) == ((), "clean")
+
+
+def test_nothing_crosses_an_interface_that_its_router_has_shut(tmp_path: Path) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    shut = shell(1, "ip link set eth9 down")
+    for script, ending in (
+        (BY_BOTH_LINKS, "violated"),
+        (f"{BY_BOTH_LINKS}; {SKIP_DEAD_LINKS}", "clean"),
+    ):
+        assert (
+            run(tmp_path, TARGET % (script, REACH), shut, spec=str(path)).outcome.ending == ending
+        )
+
+
+def test_a_laxer_invariant_among_the_routers_templates_fixes_nothing(tmp_path: Path) -> None:
+    invariant = '[[invariant]]\nname = "tidy"\non = "every-replica"\n'
+    invariant += 'command = ["sh", "{state_dir}/check.sh", "{state_dir}"]'
+    for name, check in (("old", "test ! -e $1/mess"), ("new", "true")):
+        text = TARGET % ("", f"{ONLY_CRASHES}\n{invariant}")
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "target.toml").write_text(
+            'name = "shell"\n'
+            + text.replace('"start.sh" =', f'"check.sh" = "{check}"\n"start.sh" =')
+        )
+    (scenario := tmp_path / "s.jsonl").write_text(json.dumps(shell(1, "touch {state_dir}/mess")))
+    trace = api.record(tmp_path / "old", "ring:2", scenario)
+    assert api.replay(trace, target=tmp_path / "new", times=1).reproduced

@@ -33,6 +33,7 @@ _STATE_FOLDERS = ("state_dir", "data_dir")
 Failure = TypeVar("Failure")
 # Runs a `prepare` command to its end, and raises StartError if it fails.
 Prepare = Callable[[Member, tuple[str, ...], CommandContext], None]
+WriteTemplates = Callable[[Target, Callable[[str], Path]], None]
 
 
 class Judge:
@@ -61,7 +62,13 @@ class Judge:
             functions[name] = function
         return functions
 
-    def set_up(self, machines: Sequence[Machine], lists: dict[str, str], prepare: Prepare) -> None:
+    def set_up(
+        self,
+        machines: Sequence[Machine],
+        lists: dict[str, str],
+        prepare: Prepare,
+        write: WriteTemplates,
+    ) -> None:
         """Call it once the build is prepared, and before it starts. `lists` are the judge's."""
         self._lists = lists
         if not self._has_twins:
@@ -77,9 +84,9 @@ class Judge:
                 content = content.replace(bytes(self._top / Path(live).name), live.encode())
             return content
 
-        found = self._fill_twins(machines, prepare)
+        found = self._fill_twins(machines, prepare, write)
         if self._author.prepare_commands:
-            again = self._fill_twins(machines, prepare)
+            again = self._fill_twins(machines, prepare, write)
             found = {it: judge_folder.without_chance(found[it], again[it]) for it in found}
         for live, own in found.items():
             if judge_folder.are_real(own, translate):
@@ -89,12 +96,13 @@ class Judge:
                 twin.symlink_to(live)
 
     def _fill_twins(
-        self, machines: Sequence[Machine], prepare: Prepare
+        self, machines: Sequence[Machine], prepare: Prepare, write: WriteTemplates
     ) -> dict[str, dict[str, Versions]]:
         remove_folder(self._top)
         unpack_files(self._author, self._twins[str(self._workspace.here)])
         for twin in self._twins.values():
             twin.mkdir(mode=0o700, exist_ok=True)
+        write(self._author, self._twins.__getitem__)
         self._link_neighbours(Path.is_file)
         layout = Layout(self._author)
         for machine in machines:

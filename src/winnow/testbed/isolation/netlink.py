@@ -26,6 +26,7 @@ _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
 _DELETE_ADDRESS, _DELETE_ROUTE, _GET_ROUTE, _GET_RULE = 21, 25, 26, 34
+_DELETE_LINK, _GET_ADDRESS, _GATEWAY, _MASTER = 17, 22, 5, 10
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
 _PEER_ADDRESS, _METRIC, _NEXT_HOPS, _NEXT_HOP_ID = 1, 6, 9, 30
@@ -164,7 +165,7 @@ def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int
     """Yields the prefix, its length, the metric and the interfaces of each route that the main
     table would use. A route that discards its traffic has no interface.
     """
-    carriers, objects = _carriers(kernel), _next_hop_objects(kernel)
+    has_carrier, objects = carriers(kernel), _next_hop_objects(kernel)
     # `free_of_timers` has the kernel skip a hop with no carrier, but a stock kernel would use it.
     skips_linkdown = _skips_hops_without_a_carrier(kernel)
     for route in _all_routes(kernel):
@@ -176,7 +177,7 @@ def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int
         hops = hops or objects.get(_number(details, _NEXT_HOP_ID), [_number(details, _INTERFACE)])
         # The kernel's own routes are for the hosts, which Winnow attaches.
         needs_carrier = skips_linkdown or author == _BY_THE_KERNEL
-        live = [it for it in hops if it in carriers and (carriers[it] or not needs_carrier)]
+        live = [it for it in hops if it in has_carrier and (has_carrier[it] or not needs_carrier)]
         if live or kind != _UNICAST:
             prefix = int.from_bytes(details.get(_DESTINATION, b""))
             yield prefix, prefix_bits, _number(details, _METRIC), live if kind == _UNICAST else []
@@ -186,9 +187,48 @@ def _number(details: dict[int, bytes], kind: int) -> int:
     return int.from_bytes(details.get(kind, b""), sys.byteorder)
 
 
-def _carriers(kernel: socket.socket) -> dict[int, bool]:
+def gateways(kernel: socket.socket) -> Iterator[tuple[int, str]]:
+    """Yields the interface and the gateway of each next hop that has one."""
+    for details in map(_details_of, _all_routes(kernel)):
+        hops = [
+            (_NEXT_HOP.unpack_from(it)[2], _attributes_in(it[_NEXT_HOP.size :]))
+            for it in _parts(details.get(_NEXT_HOPS, b""))
+        ]
+        for index, hop in hops or [(_number(details, _INTERFACE), details)]:
+            if _GATEWAY in hop:
+                yield index, socket.inet_ntoa(hop[_GATEWAY])
+
+
+def flags_of_interfaces(kernel: socket.socket) -> dict[int, int]:
+    return dict(struct.unpack_from("=4xiI", it) for it in _ask(kernel, _GET_LINK, _DUMP, _link(0)))
+
+
+def delete_interface(kernel: socket.socket, index: int) -> None:
+    with suppress(OSError):  # it has gone with its peer, or is a module's own
+        _ask(kernel, _DELETE_LINK, _ACKNOWLEDGE, _link(index))
+
+
+def addresses(kernel: socket.socket) -> set[bytes]:
+    """Each address of the namespace, as the body of a request that names it."""
+    return {
+        each[:2]
+        + bytes(1)
+        + each[3:8]
+        + b"".join(
+            _attribute(*it) for it in _attributes_in(each[8:]).items() if it[0] <= _LOCAL_ADDRESS
+        )
+        for each in _ask(kernel, _GET_ADDRESS, _DUMP, bytes(8))
+    }
+
+
+def delete_address(kernel: socket.socket, address: bytes) -> None:
+    with suppress(OSError):  # it has gone with the first address of its subnet
+        _ask(kernel, _DELETE_ADDRESS, _ACKNOWLEDGE, address)
+
+
+def carriers(kernel: socket.socket) -> dict[int, bool]:
     """For each interface that is up, whether it has a carrier."""
-    links = (struct.unpack_from("=4xiI", it) for it in _ask(kernel, _GET_LINK, _DUMP, _link(0)))
+    links = flags_of_interfaces(kernel).items()
     return {index: bool(flags & _CARRIER) for index, flags in links if flags & _UP}
 
 
@@ -221,6 +261,12 @@ def _next_hop_objects(kernel: socket.socket) -> dict[int, list[int]]:
 
 def detour_from_the_main_table(kernel: socket.socket) -> str:
     """Names what may forward IPv4 otherwise than the main table says, if the namespace has any."""
+    links = _ask(kernel, _GET_LINK, _DUMP, _link(0))
+    if any(_MASTER in _attributes_in(link[len(_link(0)) :]) for link in links):
+        return "a port in a bridge, a bond or a VRF"
+    heads = map(_ROUTE.unpack_from, _all_routes(kernel))
+    if any(table == _LOCAL_TABLE and author != _BY_THE_KERNEL for _, table, author, *_ in heads):
+        return "routes of its own in the local table"
     try:
         rules = _ask(kernel, _GET_RULE, _DUMP, struct.pack("=B11x", socket.AF_INET))
     except OSError as error:

@@ -107,7 +107,7 @@ class Member:
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
         self.readiness = ReadinessProbe(
-            spec.ready, dial, partial(self.run, context=self.own_context)
+            spec.ready, dial, partial(self.run, context=self.own_context, in_image=True)
         )
 
     def __str__(self) -> str:
@@ -155,6 +155,7 @@ class Member:
         pid: int | None = None,
         is_own: bool = False,
         context: CommandContext | None = None,
+        in_image: bool = False,
     ) -> Process:
         """Starts a command with this process's environment, and its values for variables such as
         {replica}, unless it is given another `context`.
@@ -163,9 +164,7 @@ class Member:
         network, and its output is searched for state changes.
         """
         context, added = context or self._context, self.around.options.env
-        is_its_own = command in (self.spec.command, self.spec.ready.command, self.spec.prepare)
-        is_its_own |= command == self.build.prepare
-        root = self._root if is_its_own and command[0] != "{python}" else None
+        root = self._root if (is_own or in_image) and command[0] != "{python}" else None
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
         pinned = self.spec.image.variables if root and self.spec.image else {}

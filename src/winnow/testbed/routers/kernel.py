@@ -15,6 +15,7 @@ import os
 import socket
 from collections.abc import Mapping
 from contextlib import ExitStack, closing, suppress
+from itertools import chain
 
 from winnow.fabric.routing import KernelRoute
 from winnow.testbed.isolation import netlink
@@ -50,6 +51,8 @@ class RouterKernel:
         self._carriers = {end.port: False for end in plan.ends}
         self._hosts: Mapping[int, str] = {}
         self._add_interfaces()
+        self._first_interfaces = netlink.flags_of_interfaces(self._near).keys()
+        self._first_addresses = netlink.addresses(self._near)
         netlink.subscribe_to_routes(self.news)
 
     def _add_interfaces(self) -> None:
@@ -82,9 +85,23 @@ class RouterKernel:
             for port, host in sorted(ones.items() - others.items()):
                 netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
 
-    def forget_routes(self) -> None:
-        """Removes the routes that its daemons have installed, as a reboot would."""
+    def reboot(self) -> None:
+        """Undoes what its processes have done to its routes, addresses and interfaces."""
         netlink.flush_routes(self._near)
+        self.set_hosts({})
+        for index in netlink.flags_of_interfaces(self._near).keys() - self._first_interfaces:
+            netlink.delete_interface(self._near, index)
+        for address in netlink.addresses(self._near) - self._first_addresses:
+            netlink.delete_address(self._near, address)
+        for link in self.plan.links:
+            with suppress(FileExistsError):
+                netlink.add_address(self._near, _FIRST_INDEX + link.port, link.address, 31)
+        for port in self.shut_ports():
+            netlink.bring_up(self._near, _FIRST_INDEX + port)
+
+    def shut_ports(self) -> set[int]:
+        live = netlink.carriers(self._near)
+        return {port for port in self._carriers if _FIRST_INDEX + port not in live}
 
     def routes(self) -> list[KernelRoute]:
         return [
@@ -99,7 +116,13 @@ class RouterKernel:
             for index, name, kind in netlink.live_interfaces(self._near)
             if kind != "dummy" and index - _FIRST_INDEX not in self._carriers
         )
-        return netlink.detour_from_the_main_table(self._near) or next(devices, "")
+        neighbours = {**self._hosts, **{it.port: it.neighbour_address for it in self.plan.links}}
+        gateways = (
+            f"a route by {gateway}, which is not the far end of its link"
+            for index, gateway in netlink.gateways(self._near)
+            if neighbours.get(index - _FIRST_INDEX, gateway) != gateway
+        )
+        return netlink.detour_from_the_main_table(self._near) or next(chain(devices, gateways), "")
 
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
         """A route discards traffic if any of its interfaces, such as the loopback, is no port."""

@@ -23,7 +23,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.routers import suits_routers
-from winnow.trace.targets.target import AT_ONCE
+from winnow.trace.targets.target import AT_ONCE, Target
 
 
 class RouterTestbed(Testbed):
@@ -36,13 +36,15 @@ class RouterTestbed(Testbed):
         self._powered = set(self._plans)
         self._severed: dict[str, list[Relay]] = {}  # by each address on a link that is down
         super().__post_init__()
-        assert self.target.routers
-        plans = list(self._plans.values())
-        for plan, files in zip(plans, fill_in_files(self.target.routers.files, plans), strict=True):
-            folder = Path(self.machines[plan.switch].main.placeholders["state_dir"])
+        self.write_templates(self.target, Path)
+        self._follow_the_network()
+
+    def write_templates(self, build: Target, place_of: Callable[[str], Path]) -> None:
+        plans, templates = list(self._plans.values()), build.routers.files if build.routers else {}
+        for plan, files in zip(plans, fill_in_files(templates, plans), strict=True):
+            folder = place_of(self.machines[plan.switch].main.placeholders["state_dir"])
             for name, text in files.items():
                 (folder / name).write_text(text, encoding="utf-8")
-        self._follow_the_network()
 
     def _make_network(self) -> RoutedNetwork:
         return RoutedNetwork(self.topology, lambda switch: self._kernels[switch].routes())
@@ -77,6 +79,7 @@ class RouterTestbed(Testbed):
     def _note_routes(self, switch: int) -> None:
         self._kernels[switch].discard_news()
         self.network.note_routes(switch)
+        self.network.note_shut_ports(switch, self._kernels[switch].shut_ports())
 
     def tend(self, *, flushes: bool = True) -> bool:
         if self._rewirings != self.network.rewirings:
@@ -88,7 +91,7 @@ class RouterTestbed(Testbed):
         self._rewirings = network.rewirings
         self.poller.flush()  # what has been delivered must not be caught by a failing link
         carriers = {
-            switch: {it: wiring.is_up(switch) and wiring.is_port_up(switch, it) for it in ports}
+            switch: {it: wiring.is_up(switch) and network.has_carrier(switch, it) for it in ports}
             for switch, ports in wiring.far_ends.items()
         }
         links = ((switch, link) for switch, plan in self._plans.items() for link in plan.links)
@@ -117,7 +120,7 @@ class RouterTestbed(Testbed):
         self.supervisor.crash(switch)
         for member in self.machines[switch].members.values():
             member.await_end()
-        self._kernels[switch].forget_routes()
+        self._kernels[switch].reboot()
 
     def stop(self) -> None:
         super().stop()
