@@ -205,6 +205,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A run had a verdict though the switch could not do as it was told](bugs/unsupported-commands-left-a-verdict.md)
 - [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
 - [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
+- [A stale form acted on a bug that its page had never shown](bugs/a-stale-form-acted-on-an-unseen-bug.md)
 - [All forbidden lines of a structured log were one violation](bugs/forbidden-lines-of-a-structured-log-were-all-one.md)
 - [An error that had moved into a timer's thread was called fixed](bugs/an-error-in-another-guise-was-fixed.md)
 - [An export aimed at another replica than its result](bugs/an-export-aimed-at-another-backup.md)

@@ -120,7 +120,10 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         ("ip link add near up type veth peer far", "the veth interface near"),
         ("ip route add default via 192.0.2.9 dev eth1 onlink", "a route by 192.0.2.9"),
         (f"{ROUTE}; ip route add blackhole 10.0.0.2 table local", "routes of its own in the local"),
-        (f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0", "a port in a bridge"),
+        (
+            f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0",
+            "a port in a bridge",
+        ),
     ],
     ids=[
         "correct by a rule",

@@ -116,3 +116,12 @@ def test_an_edit_is_saved_while_the_disks_are_nearly_full(
     monkeypatch.setattr(type(farm.storage), "require_writable", refuse)
     _save(page, "owner", "ann")
     assert colleague.bug(CRASH).bug.owner == "ann"
+
+
+def test_a_page_mutes_no_bug_that_was_merged_into_its_own_meanwhile(
+    page: Page, colleague: Client
+) -> None:
+    colleague.merge(FLAP, CRASH, "key")
+    _save(page, "muted", "harmless")
+    assert not colleague.bug(FLAP).bug.muted
+    expect(page.get_by_role("alert")).to_contain_text(f"merges into bug {CRASH}")

@@ -39,9 +39,12 @@ def _conflicts(triage: Triage, bug: str, form: Form) -> list[str]:
     for named in filter(None, (bug, into)):
         if not (present := triage.bug(named).bug).startswith(named):
             return [f"bug {named} has become part of bug {present} meanwhile"]
+    both = {"shown_": found} | ({"shown_into_": triage.bug(into)} if into else {})
+    for prefix, each in both.items():
+        if {*each.merged} != {*_text(form, f"{prefix}merged").split()}:
+            return [f"the merges into bug {each.bug} have been changed meanwhile"]
     if into:
         # The confirmation of a merge says what becomes of both bugs' notes.
-        both = {"shown_": found, "shown_into_": triage.bug(into)}
         return [
             f"the {words} of bug {each.bug} has been changed meanwhile"
             for prefix, each in both.items()
