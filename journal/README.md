@@ -146,6 +146,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Where recovery went slow](where-recovery-went-slow.md)
 - [The baseline](baseline.md)
 - [The figures of the first version](figures-of-the-first-version.md)
+- [Figures of older designs](figures-of-older-designs.md)
 - [Following the bottleneck](following-the-bottleneck.md)
 - [What an attempt costs a coordinator](what-an-attempt-costs.md)
 - [Gaps between a worker's tasks](gaps-between-tasks.md)
