@@ -26,7 +26,7 @@ crashes are different if *each* ends with something new that the other never sai
 The first and the third are one crash, and the second is another. Where no report names them, two
 crashes also differ if their very last lines are new and differ, since a process may survive what
 another has died of. And if such a line ends the recording, a replay must at least have said it.
-That holds too for the line before a plain farewell, such as "shutting down".
+That holds too for the line before it, if the last may be a mere farewell, as "shutting down" is.
 """
 
 import re
@@ -35,7 +35,7 @@ from bisect import bisect
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain, dropwhile
+from itertools import accumulate, chain, dropwhile, islice
 from os.path import commonprefix
 
 from msgspec.structs import astuple, replace
@@ -65,7 +65,12 @@ _REMARK = re.compile(r"\b(?:info|debug|trace|notice)\b", re.IGNORECASE)
 # It only says that the process ends, perhaps after a level or the program's name.
 _FAREWELL = re.compile(
     r"\W*(?:\w+\W+){0,2}(?:good-?bye|bye|exit(?:ing|ed)?|shut(?:ting)? ?down|giving up|"
+    r"(?:cannot|unable to) (?:continue|go on|proceed|recover)|"
     r"(?:terminat|stopp|abort|quitt)(?:ing|ed))(?: now| complete| with (?:status|code))?\W*",
+    re.IGNORECASE,
+)
+_TROUBLE = re.compile(
+    r"\b(?:no|not|cannot|unable|invalid|unknown|unexpected|missing|bad|too|out of)\b|error|fail",
     re.IGNORECASE,
 )
 _PATH = re.compile(r"(?<=[ =])/\w+/[\w:./-]*")
@@ -394,12 +399,21 @@ def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
         return False
     if recorded.new_lines == seen.new_lines and recorded.buried not in ("", seen.buried):
         return True
-    complaint = next(dropwhile(_FAREWELL.fullmatch, recorded.new_lines), recorded.new_lines[0])
-    is_hidden = complaint != recorded.new_lines[0] and not _REMARK.search(complaint)
-    if is_hidden and _has_news_for(replace(recorded, new_lines=(complaint,)), seen):
+    if _has_news_for(replace(recorded, new_lines=_before_the_farewell(recorded)), seen):
         return True
     last = "" if _LOW_LEVEL.search(recorded.new_lines[0]) else _plain_complaint(recorded)
     return last not in seen.said
+
+
+def _before_the_farewell(words: Words) -> tuple[str, ...]:
+    """The new lines that may be the complaint, if the last ones only say goodbye.
+
+    A farewell may have any words, so one more line may be part of it unless it sounds like trouble.
+    """
+    lines = [*islice(dropwhile(_FAREWELL.fullmatch, words.new_lines), 2)]
+    if lines and (_has_fresh_report(words) or _TROUBLE.search(lines[0])):
+        del lines[1:]
+    return tuple(it for it in lines if it != words.new_lines[0] and not _REMARK.search(it))
 
 
 def _has_news_for(one: Words, other: Words) -> bool:

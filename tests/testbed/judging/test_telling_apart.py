@@ -116,6 +116,17 @@ def test_a_crash_that_lacks_the_recorded_complaint_is_another(recorded: str, see
     assert not are_one(crash(recorded), crash(seen))
 
 
+@pytest.mark.parametrize(
+    "farewell", ["see you soon", "closed the store\ngoodbye", "FATAL: cannot continue"]
+)
+def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another(
+    farewell: str,
+) -> None:
+    recorded = crash(f"heard from a peer\nno route\n{farewell}")
+    assert not are_one(recorded, crash(farewell))
+    assert are_one(recorded, crash(f"no route\n{farewell}"))
+
+
 @pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
-def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another() -> None:
-    assert not are_one(crash("no route\nsee you soon"), crash("see you soon"))
+def test_a_crash_that_lacks_the_first_of_two_complaints_is_another() -> None:
+    assert not are_one(crash("no route\nthe daemon has failed"), crash("the daemon has failed"))
