@@ -95,3 +95,25 @@ def test_a_move_that_is_lost_while_a_healed_replica_takes_its_switch_back_is_mar
     violation = api.record(HERON, "ring:4", lines).summary.violation
     assert violation and violation.witnesses[0].is_unheard
     assert not same_violation(_as_if_heard(violation), violation)
+
+
+def test_a_move_that_overtakes_the_announcement_of_the_one_before_is_marked() -> None:
+    """The hold stands in for a master that is a moment slower than that of the next switch."""
+    other = load_topology("ring:4").spare_ports[2]
+    slow = {"switch": SPARE.switch, "replica": PAUSE["replica"], "type": "PACKET_IN"}
+    onward = MOVE | {"switch": other.switch, "port": other.port}
+    release = {"do": "release", "after": {"switch": other.switch, "type": "FLOW_MOD"}}
+    lines = [{"do": "hold"} | slow, MOVE, onward, release | slow]
+    violation = api.record(HERON, "ring:4", lines).summary.violation
+    assert violation and violation.witnesses[0].is_unheard
+    assert not same_violation(_as_if_heard(violation), violation)
+
+
+def test_a_move_that_follows_the_answer_to_the_one_before_is_not_marked() -> None:
+    """The drop stands in for a bug that forgets the second move."""
+    other = load_topology("ring:4").spare_ports[2]
+    lose = {"do": "drop", "switch": other.switch, "replica": other.switch % 3, "type": "PACKET_IN"}
+    answer = {"switch": SPARE.switch, "type": "FLOW_MOD"}
+    onward = MOVE | {"switch": other.switch, "port": other.port, "after": answer}
+    violation = api.record(HERON, "ring:4", [lose, MOVE, onward]).summary.violation
+    assert violation and not violation.witnesses[0].is_unheard

@@ -8,8 +8,12 @@ the recorded one (see trace/sameness.py).
 
 The same can happen after a recovery. A replica that comes back takes its switches over again, and a
 move in the middle of that handover is announced to a master that is just stepping down.
+
+And if a host moves on to another switch before its last announcement has been handled, the two may
+be read in either order. The older one then takes the place of the newer.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from winnow.protocols.interface import MessageClass
@@ -22,6 +26,7 @@ from winnow.trace.scenarios.lines import Line
 @dataclass
 class _Announcement:
     switch: int
+    position: int  # of the move, in the trace
     told: set[int]  # the replicas that were sent the host's ARP
     changes: int  # how many changes the controller had made to the switches by then
     is_calm: bool  # no fault was in force at the move, and none has come since
@@ -47,8 +52,10 @@ class UnheardMoves:
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
             self.by_minority.discard(line.host)
-            self._in_this_burst.pop(line.host, None)
+            earlier = self._in_this_burst.pop(line.host, None)
             if line.switch is not None and self._is_announced_once(line):
+                if earlier and earlier.switch != line.switch and self._may_be_pending(earlier):
+                    self.hosts.add(line.host)
                 told = self._told_since(position)
                 if self._has_masters:  # a replica that is not the master may rightly ignore the ARP
                     told &= {testbed.network.master_of(line.switch)}
@@ -56,8 +63,9 @@ class UnheardMoves:
                 if any(each.is_hurrying for each in testbed.policy.orders.timers):
                     told = set()
                 is_calm = testbed.is_whole() and not testbed.exchange.holds_any
-                announcement = _Announcement(line.switch, told, testbed.network.changes, is_calm)
-                self._in_this_burst[line.host] = announcement
+                self._in_this_burst[line.host] = _Announcement(
+                    line.switch, position, told, testbed.network.changes, is_calm
+                )
         # Until the controller has acted on a move, it is lost if the replicas that were told fail.
         for host, each in self._in_this_burst.items():
             if each.changes == testbed.network.changes:
@@ -85,11 +93,19 @@ class UnheardMoves:
         is_repeated = (move.switch, move.port) in testbed.network.new_ports
         return not (is_repeated or testbed.target.fuzz_finds_silent_hosts)
 
+    def _may_be_pending(self, announcement: _Announcement) -> bool:
+        """Whether it was sent, and none of its replicas has both read it and spoken since."""
+        told, ports = announcement.told, self._testbed.control_ports
+        speakers = told & {~each.source for each in self._messages_since(announcement.position)}
+        return bool(told) and all(ports[it].has_left_unread(announcement.switch) for it in speakers)
+
+    def _messages_since(self, position: int) -> Iterator[Message]:
+        return (each for each in self._testbed.recording.since(position) if type(each) is Message)
+
     def _told_since(self, position: int) -> set[int]:
-        sent = (each for each in self._testbed.recording.since(position) if type(each) is Message)
         return {
             ~each.dest
-            for each in sent
+            for each in self._messages_since(position)
             if each.source >= 0 and class_of(each.data) is MessageClass.FRAME_IN
         }
 

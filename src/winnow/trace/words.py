@@ -170,7 +170,10 @@ def describe_evidence(witness: Witness) -> list[str]:
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
     parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
     if witness.is_unheard:
-        parts["note"] = "the replica that had to act on the host's move was down or cut off"
+        parts["note"] = (
+            "the replica that had to act on the host's move was down or cut off, or the move "
+            "raced with the one before"
+        )
     return [f"{label}: {text}" for label, text in parts.items() if text]
 
 

@@ -216,6 +216,9 @@ class ControlPort:
     def is_connected(self, switch: int) -> bool:
         return switch in self._connections
 
+    def has_left_unread(self, switch: int) -> bool:
+        return switch in self._connections and self._connections[switch].is_unread
+
     def hang_up(self, switch: int) -> None:
         """Resets a switch's connection. The switch dials again a moment later."""
         self._close(switch, reset=True)
