@@ -3,13 +3,15 @@
 from statistics import mean
 
 import pytest
+from msgspec.structs import replace
 
 from bench.searching.model import CLASSES_OF_MESSAGES, SkippingRun, planted
-from tests.minimize.planted import Run
+from tests.minimize.planted import Bug, Run
 from tests.minimize.test_search import result_of
 from winnow.minimize.entries import ALONE, Ended, Started
 from winnow.minimize.passes import steadying
 from winnow.minimize.search import Limits
+from winnow.replay.attempt import Attempt
 
 
 @pytest.fixture(autouse=True)
@@ -54,6 +56,20 @@ def test_the_one_remedy_that_cures_a_bug_of_75_percent_is_mostly_found() -> None
     results = [result_of(SkippingRun(bug, seed)).subsequence for seed, bug in enumerate(bugs)]
     pairs = zip(bugs, results, strict=True)
     assert sum((bug.true_rate(each), each.repeat) == (1.0, 1) for bug, each in pairs) >= 11
+
+
+class RunWithOneLoneMiss(SkippingRun):
+    def attempt(self, started: Started) -> Attempt:
+        attempt = super().attempt(started)
+        alone = [each for each in self.log if isinstance(each, Started) and each.kind == ALONE]
+        return replace(attempt, outcome="missed", violation=None) if alone == [started] else attempt
+
+
+def test_a_trace_that_has_missed_alone_must_hit_alone_as_often_as_a_batch_must() -> None:
+    limits = Limits(topology=False, is_local=True)
+    run = RunWithOneLoneMiss(Bug(10, (frozenset([2, 7]),), startup_s=15.0), 1, limits=limits)
+    alone = run.until().ledger.standings[result_of(run).subsequence].alone
+    assert [each.outcome for each in alone] == ["missed"] + ["reproduced"] * 3
 
 
 def test_one_machine_runs_two_replays_alone_with_time_skipped_and_a_batch_side_by_side() -> None:

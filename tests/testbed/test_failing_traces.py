@@ -100,6 +100,14 @@ def test_a_violation_with_no_verdict_keeps_its_trace_and_its_doubt(tmp_path: Pat
     assert "Seen, but not judged: crash" in shown and "its machine" not in shown
 
 
+def test_a_replay_that_sees_a_violation_and_cannot_judge_it_is_inconclusive(tmp_path: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as outside_the_run:
+        write_target(tmp_path, str(outside_the_run.getsockname()[1]))
+        crash_by_command(tmp_path, status=4, wait_s=2)
+        (attempt,) = as_json("replay", tmp_path / "run.trace", status=4)["attempts"]
+    assert attempt["doubted_violation"]["invariant"] == "crash"
+
+
 def test_a_violation_on_a_damaged_build_keeps_its_trace(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

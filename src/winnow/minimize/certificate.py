@@ -171,6 +171,16 @@ def verify_trace(result: Trace) -> Certificate:
     return verified(result).certificate
 
 
+def check_recorded_crash(certificate: Certificate) -> None:
+    """Raises CertificateError if the certificate names its crash too coarsely to be checked."""
+    recorded = certificate.original.violation
+    _require(
+        recorded.invariant != "crash" or recorded.witnesses[0].last_words is not None,
+        "an earlier version has kept too little of the recorded crash to tell it from another "
+        "(it still replays, and `winnow minimize` certifies its original anew)",
+    )
+
+
 def verified(result: Trace) -> Verified:
     _require(not is_old_result(result.attachments), OLD_RESULT)
     certificate = read_certificate(result.attachments)

@@ -36,7 +36,8 @@ from winnow.trace.outcome import Reason
 _MOST_FAILED_BATCHES = 6
 # The load of a search's own replays can bring a race about that a user's replay never meets. So on
 # one machine, so many replays must hit alone: before the batch if skipping makes them much shorter,
-# and otherwise as its first. If as many miss, the whole batch runs alone.
+# and otherwise as its first. One miss takes a further hit to make up for it.
+# If as many miss, the whole batch runs alone.
 LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
@@ -221,8 +222,9 @@ class Certifying:
 
     def lone_replays(self, trial: Trial) -> tuple[int, int]:
         """How many more replays of this trace must run alone: before its batch, and within it."""
-        hits = sum(each.outcome == "reproduced" for each in self._standing_of(trial).alone)
-        count = 0 if self.may_need_the_load(trial) else max(0, self._lone_replays - hits)
+        alone = self._standing_of(trial).alone
+        surplus = sum(1 if each.outcome == "reproduced" else -1 for each in alone)
+        count = 0 if self.may_need_the_load(trial) else max(0, self._lone_replays - surplus)
         cost_s, real_time_s = self._bench.lengths_s(trial)
         go_before = (trial.repeats or cost_s < real_time_s / 2) and not trial.has_batch
         return (count, 0) if go_before else (0, count)

@@ -233,6 +233,8 @@ class Replayer:
             seconds = time.monotonic() - began_s
             attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)
             seen = player.first_passed if player else None
+            if player and not isinstance(error, StartError):
+                seen = seen or run.violation
             return replace(attempt, cause=error.reason, doubted_violation=seen)
         return attempt
 

@@ -139,11 +139,18 @@ def verify(
     logs that were forged with care. To be sure of a result from someone else, run `winnow replay`
     on it.
     """
-    from winnow.minimize.certificate import CertificateError, attached_log, log_name, verify_trace
+    from winnow.minimize.certificate import (
+        CertificateError,
+        attached_log,
+        check_recorded_crash,
+        log_name,
+        verify_trace,
+    )
 
     result = read_trace(path)
     try:
         certificate = verify_trace(result)
+        check_recorded_crash(certificate)
     except CertificateError as error:
         raise BadInputError(f"{path}: not certified: {error}") from error
     fields = _fields_of(certificate)

@@ -148,7 +148,7 @@ def replay(
                     note(f"  That is a finding of its own: {kept}")
                 findings.append({"violation": seen, "log": kept and str(kept)})
             log.unlink(missing_ok=True)
-    if not any(each.has_run for each in attempts):
+    if not any(each.has_run or each.doubted_violation for each in attempts):
         raise BadInputError(attempts[-1].reason)
 
     verdict = verdict_on_replays(attempts)
