@@ -6,10 +6,12 @@
 
 **Cause.** Only the very last line had to come back, and lines beyond 8 KiB were forgotten.
 
-**Fix.** The line before a plain farewell must come back too. Where two logs end in the same 8 KiB, the deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule, unless their certificates have kept no last words.
+**Fix.** The line before a plain farewell must come back too. Where two logs end in the same 8 KiB, the deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule, and refuses those whose certificates have kept no last words.
 
-**What failed.** A first fix asked for every new line of the recording's end. An independent attempt to break it showed that one chance remark then lost a sure crash, that a result of one input grew to six, and that `verify` refused a true result. So a complaint is still overlooked before a last line that does not read as a farewell.
+**What failed.** A first fix asked for every new line of the recording's end. An independent attempt to break it showed that one chance remark then lost a sure crash, that a result of one input grew to six, and that `verify` refused a true result.
 
-**Cost.** A remark just before a farewell must come back, unless a `crash_name` is declared.
+**A second fix.** A list of farewells is never complete, so the default is now the safe one. Any last line may be a farewell unless it is a report or sounds like trouble, and the line before it must then come back too. Asking for that line always was tried: "a host has moved" before "no route" then made another crash, as did two more of the suite's harmless cases. So a complaint is still overlooked before a common last line that sounds like one itself, or before two unusual farewells.
 
-**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another`. `test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another` is expected to fail.
+**Cost.** A remark just before what may be a farewell must come back, unless a `crash_name` is declared.
+
+**Test.** `test_a_crash_that_lacks_the_recorded_complaint_is_another`. `test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another`. `test_a_crash_that_lacks_the_first_of_two_complaints_is_another` is expected to fail.
