@@ -6,7 +6,7 @@
 
 **Cause.** Only the very last line had to come back, and lines beyond 8 KiB were forgotten.
 
-**Fix.** The line before a plain farewell must come back too. Where two logs end in the same 8 KiB, the deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule, and refuses those whose certificates have kept no last words.
+**Fix.** The line before a plain farewell must come back too. Where two logs end in the same 8 KiB, the deeper lines are compared by one hash. `winnow verify` holds stored results to the same rule, and [refuses those](an-earlier-versions-false-result-was-kept.md) that name their crash too coarsely.
 
 **What failed.** A first fix asked for every new line of the recording's end. An independent attempt to break it showed that one chance remark then lost a sure crash, that a result of one input grew to six, and that `verify` refused a true result.
 

@@ -10,6 +10,6 @@ And the older trace's stack was read from the error that the earlier version had
 
 **Fix.** An earlier result counts only if three of its five logs end in the trace's violation as it is read today. The search reads an older trace's stack from the error that it would pick today.
 
-`winnow verify` has only the result's file, which does not hold the original's log. It long passed the false result. It now refuses every result of a crash whose certificate has kept no last words, true ones too, and says to minimize the original again (`test_verify_refuses_a_result_that_has_kept_no_last_words_of_the_recorded_crash`).
+`winnow verify` has only the result's file, which does not hold the original's log. It long passed the false result. It now refuses a result whose certificate has kept no last words, if its name for the crash lacks the error that its replays show. True ones are among those, so it says to minimize the original again.
 
 **Test.** `test_an_earlier_result_is_not_kept_if_its_crash_is_now_known_to_be_another` in `tests/minimize/test_driver.py`, and `test_an_older_traces_stack_is_read_as_that_of_its_replays_is` in `tests/minimize/test_same_crash.py`.

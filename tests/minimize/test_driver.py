@@ -16,6 +16,7 @@ from msgspec import json, structs
 
 from tests.minimize.logs import log_of, replay_with_log
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
+from tests.minimize.toy import winnow
 from winnow.minimize.certificate import read_certificate, verify
 from winnow.minimize.entries import Entry, Finished, Sealed, Started
 from winnow.minimize.ledger import SearchLedger
@@ -143,6 +144,8 @@ def test_an_earlier_result_is_not_kept_if_its_crash_is_now_known_to_be_another(
         driver_for(None, work).run(2, None, lambda: None)
         assert driver_for("ZeroDivisionError", work).result
         assert driver_for("KeyError", work).result is None
+    status, answer, _ = winnow("verify", tmp_path / "out.trace")
+    assert status == 2 and "too little of the recorded crash" in answer["error"]
 
 
 def test_a_budget_of_time_ends_even_a_search_whose_replays_never_do(tmp_path: Path) -> None:

@@ -3,11 +3,9 @@
 from pathlib import Path
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.minimize.toy import failure, make_target, winnow
-from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.outline import outline_of
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, read_trace
@@ -181,22 +179,6 @@ def test_an_older_traces_stack_is_read_as_that_of_its_replays_is(tmp_path: Path)
     older = parse_trace(encode_trace(as_an_older_version_wrote_it(trace)))
     then, now = outline_of(older).diagnosis, outline_of(read_trace(trace)).diagnosis
     assert then and now and then.stack == now.stack
-
-
-def test_verify_refuses_a_result_that_has_kept_no_last_words_of_the_recorded_crash(
-    tmp_path: Path,
-) -> None:
-    """Its replays may have died of anything that an older version gave the same name."""
-    trace, out = failure(tmp_path, make_target(tmp_path / "toy", TWO_TASKS)), tmp_path / "result"
-    winnow("minimize", trace, "-o", out, "--jobs", 2)
-    assert winnow("verify", out)[0] == 0
-    result = read_trace(out)
-    certificate = msgpack.decode(result.attachments[CERTIFICATE])
-    del certificate["original"]["violation"]["witnesses"][0]["last_words"]
-    result.attachments[CERTIFICATE] = msgpack.encode(certificate)
-    out.write_bytes(encode_trace(result))
-    status, answer, _ = winnow("verify", out)
-    assert status == 2 and "too little of the recorded crash" in answer["error"]
 
 
 def test_no_more_replays_run_at_once_than_jobs_allows(tmp_path: Path) -> None:

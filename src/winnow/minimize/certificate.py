@@ -171,14 +171,19 @@ def verify_trace(result: Trace) -> Certificate:
     return verified(result).certificate
 
 
-def check_recorded_crash(certificate: Certificate) -> None:
-    """Raises CertificateError if the certificate names its crash too coarsely to be checked."""
-    recorded = certificate.original.violation
-    _require(
-        recorded.invariant != "crash" or recorded.witnesses[0].last_words is not None,
-        "an earlier version has kept too little of the recorded crash to tell it from another "
-        "(it still replays, and `winnow minimize` certifies its original anew)",
-    )
+def check_recorded_crash(checked: Verified) -> None:
+    """Raises CertificateError if the certificate has only an older version's name for the recorded
+    crash, and that leaves out the error by which its replays' crashes are known today.
+    """
+    recorded = checked.certificate.original.violation.witnesses[0]
+    endings = (log.summary.violation for log in checked.logs.values())
+    for seen in (each.witnesses[0] for each in endings if each and each.invariant == "crash"):
+        if seen.last_words and not recorded.last_words and seen.place == recorded.place:
+            _require(
+                seen.last_words.names in recorded.place,
+                "an earlier version has kept too little of the recorded crash to tell it from "
+                "another (it still replays, and `winnow minimize` certifies its original anew)",
+            )
 
 
 def verified(result: Trace) -> Verified:

@@ -144,15 +144,16 @@ def verify(
         attached_log,
         check_recorded_crash,
         log_name,
-        verify_trace,
+        verified,
     )
 
     result = read_trace(path)
     try:
-        certificate = verify_trace(result)
-        check_recorded_crash(certificate)
+        checked = verified(result)
+        check_recorded_crash(checked)
     except CertificateError as error:
         raise BadInputError(f"{path}: not certified: {error}") from error
+    certificate = checked.certificate
     fields = _fields_of(certificate)
     lines = [f"{path} is certified: {_size_of(certificate)}."]
     attempts = (*certificate.attempts, *certificate.replaced)
