@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.judging.test_logged_violations import died, judged
-from tests.testbed.processes.test_crash import crash, loaded
+from tests.testbed.processes.test_crash import crash, loaded, python
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.trace.crash_names import templates_between, with_noise
@@ -130,3 +130,19 @@ def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another(
 @pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
 def test_a_crash_that_lacks_the_first_of_two_complaints_is_another() -> None:
     assert not are_one(crash("no route\nthe daemon has failed"), crash("the daemon has failed"))
+
+
+@pytest.mark.xfail(reason="it looks like harmless noise", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("recorded", "seen"),
+    [
+        ("", "the lease went backwards"),
+        [python("f", "OSError") + f"\ncannot load /etc/old-{it}" for it in ("routes", "leases")],
+        ("   412 no route", "   412 the lease went backwards"),
+    ],
+    ids=["a silent recording", "like temporary files", "padded, no level"],
+)
+def test_a_complaint_that_looks_like_noise_still_makes_another_crash(
+    recorded: str, seen: str
+) -> None:
+    assert not are_one(crash(recorded), crash(seen))
