@@ -192,6 +192,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 
 - ["No input can go" was false for a bug with a window in time](bugs/no-input-can-go-from-a-window-in-time.md)
 - ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
+- ["Older failures" never ended](bugs/older-failures-never-ended.md)
 - [A build whose client was broken passed as fixed](bugs/a-broken-client-fixed-a-bug.md)
 - [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)

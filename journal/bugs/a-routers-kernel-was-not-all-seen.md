@@ -6,6 +6,6 @@
 
 **Cause.** Winnow read and flushed only the interfaces of the main table's routes.
 
-**Fix.** A shut interface drops frames, and takes its neighbour's carrier. A strange gateway, a bridge's port, or a route in the local table gives no verdict, by name. A reboot removes added addresses and devices, and opens the ports. Sysctls and policy rules still outlast it.
+**Fix.** A shut interface drops frames, and takes its neighbour's carrier. A strange gateway, a bridge's port, or a route in the local table or for one type of service gives no verdict, by name. A reboot removes added addresses and devices, and opens the ports. Sysctls and policy rules still outlast it.
 
 **Test.** `tests/testbed/routers/test_kernels.py`.

@@ -118,6 +118,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         (f"{ROUTE}; ip rule add to 10.0.0.0/8 blackhole", "policy rules"),
         (f"{ROUTE}; ip rule del lookup main", "policy rules"),
         ("ip link add near up type veth peer far", "the veth interface near"),
+        (f"{ROUTE}; ip route add blackhole 10.0.0.2 tos 0x10", "a route for one type of service"),
         ("ip route add default via 192.0.2.9 dev eth1 onlink", "a route by 192.0.2.9"),
         (f"{ROUTE}; ip route add blackhole 10.0.0.2 table local", "routes of its own in the local"),
         (
@@ -130,6 +131,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         "broken by a rule",
         "broken for want of a rule",
         "another device",
+        "a type of service",
         "a gateway that is nobody",
         "the local table",
         "a bridge",

@@ -39,6 +39,7 @@ _SHARED_MAC = bytes.fromhex("02574e4e5700")
 _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
 _NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
+_TYPE_OF_SERVICE_AT = 3  # in a route
 _MAIN_TABLE, _BY_THE_KERNEL = 254, 2
 _RULES_PRIORITY, _SUPPRESSED_BITS, _RULES_TABLE, _BY_VRF, _RULES_AUTHOR = 6, 14, 15, 19, 21
 _LOOK_UP, _USUAL_TABLES = 1, (255, 254, 253)  # the local, the main and the default one
@@ -264,7 +265,10 @@ def detour_from_the_main_table(kernel: socket.socket) -> str:
     links = _ask(kernel, _GET_LINK, _DUMP, _link(0))
     if any(_MASTER in _attributes_in(link[len(_link(0)) :]) for link in links):
         return "a port in a bridge, a bond or a VRF"
-    heads = map(_ROUTE.unpack_from, _all_routes(kernel))
+    routes = _all_routes(kernel)
+    if any(route[_TYPE_OF_SERVICE_AT] for route in routes):
+        return "a route for one type of service"
+    heads = map(_ROUTE.unpack_from, routes)
     if any(table == _LOCAL_TABLE and author != _BY_THE_KERNEL for _, table, author, *_ in heads):
         return "routes of its own in the local table"
     try:

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock
 
 import httpx
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import Page, expect
 
 from tests.browsing import browsing
@@ -14,6 +15,7 @@ from tests.farm.frontend.web.test_pages import CRASH, FLAP, PATIENCE_MS, sign_in
 from winnow.farm.client import Client
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.triage.records import BugEdit
+from winnow.farm.triage.service import Triage
 
 contents, farm = test_pages.contents, test_pages.farm
 
@@ -125,3 +127,13 @@ def test_a_page_mutes_no_bug_that_was_merged_into_its_own_meanwhile(
     _save(page, "muted", "harmless")
     assert not colleague.bug(FLAP).bug.muted
     expect(page.get_by_role("alert")).to_contain_text(f"merges into bug {CRASH}")
+
+
+def test_a_bug_with_packed_failures_offers_no_empty_page_of_older_ones(
+    page: Page, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    unpacked = Triage.bug
+    monkeypatch.setattr(Triage, "bug", lambda *given: replace(unpacked(*given), failures=900))
+    page.reload()
+    expect(page.locator("main")).to_contain_text("900")
+    expect(page.get_by_text("Older failures")).to_have_count(0)

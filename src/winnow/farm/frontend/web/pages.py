@@ -117,7 +117,7 @@ async def near_miss(request: Request) -> Response:
 @router.get("/bugs/{bug}")
 async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip = 0) -> Response:
     found = triage.bug(bug)
-    failures = triage.sorter.failures(found.bug)[skip : skip + LISTED]
+    failures = triage.sorter.failures(found.bug)[skip:]
     others = [
         each
         for each in triage.sorter.bugs(0)
@@ -132,7 +132,8 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
         visitor=visitor,
         bug=found,
         job=job,
-        failures=failures,
+        failures=failures[:LISTED],
+        has_more=len(failures) > LISTED,
         skip=skip,
         others=others[:MOST_BUGS],
         explanation=await explanation_of(farm, job, found.bug, found.bug) if is_sorted else "",
