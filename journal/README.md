@@ -464,7 +464,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [One machine could put a command of its own into a certified result](bugs/one-machine-forges-a-result.md)
 - [One machine on which a build did not start kept a true fix from passing](bugs/one-sick-machine-keeps-a-fix-from-passing.md)
 - [One machine's false first diagnosis made a new bug a duplicate](bugs/a-false-first-diagnosis-hid-a-new-bug.md)
-- [One machine's key can flood the coordinators with messages](bugs/one-machine-can-flood-the-bus.md)
+- [One machine's key could flood the coordinators with messages](bugs/one-machine-can-flood-the-bus.md)
 - [One machine's word could bring a fixed bug back](bugs/one-forged-hit.md)
 - [One record that could not be read kept every later job's history in the ledger](bugs/one-unreadable-record-stopped-all-archiving.md)
 - [One sick machine ended campaigns as failed](bugs/one-sick-machine-failed-campaigns.md)

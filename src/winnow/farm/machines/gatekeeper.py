@@ -29,6 +29,7 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.machines.keys import REVOKED_LOG, Revoked, machine_proved_by
+from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
 from winnow.farm.storage.access.calls import Caller, LedgerCall, Read, Reply, Write
 from winnow.farm.storage.access.interface import EMPTY, StoreError
@@ -62,6 +63,7 @@ class Gatekeeper:
         self._revoked = Revoked()
         self._read_s = -math.inf
         self._checks_due = 0
+        self._barred_until_s: dict[str, float] = {}  # from the bus, for sending too much
 
     def admit(self, key: str) -> str:
         """Gives the identity of the machine that has this key, or raises NotAdmittedError."""
@@ -119,14 +121,22 @@ class Gatekeeper:
                 client = await dial(self._access, self._store, "system")
                 try:
                     await client.subscribe("$SYS.REQ.USER.AUTH", cb=self._answer_login)
+                    await client.subscribe(floods.SUBJECT, cb=self._bar)
                     while client.is_connected:
                         await asyncio.sleep(RETRY_S * 2)
                         if self._checks_due:
-                            await self._disconnect_the_revoked(client)
+                            await self._disconnect_the_unwanted(client)
                             self._checks_due -= 1
                 finally:
                     await hang_up(client)
             await asyncio.sleep(RETRY_S)
+
+    async def _bar(self, message: Msg) -> None:
+        self._barred_until_s[message.data.decode()] = time.monotonic() + floods.BARRED_S
+        self._checks_due = CHECKS_AFTER_A_REVOCATION
+
+    def _is_barred(self, machine: str) -> bool:
+        return time.monotonic() < self._barred_until_s.get(machine, 0.0)
 
     async def _answer_login(self, message: Msg) -> None:
         login = json.loads(base64.urlsafe_b64decode(message.data.split(b".")[1] + b"=="))["nats"]
@@ -136,6 +146,8 @@ class Gatekeeper:
         try:
             is_worker = offered.get("user") == "worker-bus"
             machine = self.admit(offered.get("pass", "") if is_worker else "")
+            if self._is_barred(machine):
+                raise NotAdmittedError(f"the machine {machine} has just sent too many messages")
             rights = {"sub": user, "aud": "bus", "name": machine}
             verdict = {"jwt": _signed(self._access, "user", rights, _permissions_of(machine))}
         except NotAdmittedError as error:
@@ -144,13 +156,15 @@ class Gatekeeper:
         answer = _signed(self._access, "authorization_response", about, verdict)
         await message.respond(answer.encode())
 
-    async def _disconnect_the_revoked(self, client: Client) -> None:
+    async def _disconnect_the_unwanted(self, client: Client) -> None:
         wanted = {"server_name": self._store.name, "exact_match": True, "acc": "bus"}
         request = json.dumps(wanted | {"auth": True, "limit": MOST_CONNECTIONS}).encode()
         found = json.loads((await client.request("$SYS.REQ.SERVER.PING.CONNZ", request, 2)).data)
         for connection in found.get("data", {}).get("connections") or ():
-            if (machine := connection.get("authorized_user")) in self._revoked:
-                logger.warning("a worker of the revoked machine %s is disconnected", machine)
+            machine = connection.get("authorized_user")
+            if machine in self._revoked or self._is_barred(machine):
+                kind = "revoked" if machine in self._revoked else "flooding"
+                logger.warning("a worker of the %s machine %s is disconnected", kind, machine)
                 subject = f"$SYS.REQ.SERVER.{found['server']['id']}.KICK"
                 await client.request(subject, json.dumps({"cid": connection["cid"]}).encode(), 2)
 

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -23,6 +24,7 @@ from winnow.farm.config import Access, StoreAddress
 from winnow.farm.machines import keys
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
+from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON_EVERY_S, SILENCE_S, StoreBus
 from winnow.farm.storage.access.client import connect
 from winnow.farm.tasks import stop
@@ -228,7 +230,6 @@ def test_a_message_that_is_too_large_is_dropped_and_its_sender_lives() -> None:
         uvloop.run(story(listener))
 
 
-@pytest.mark.xfail(reason="NATS cannot limit a sender's rate", raises=AssertionError)
 def test_one_machine_cannot_flood_a_coordinator(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_stores(tmp_path) as rig, rig.client() as storage:
@@ -242,8 +243,37 @@ def test_one_machine_cannot_flood_a_coordinator(tmp_path: Path) -> None:
                         await hostile.bus.publish(subject, b"junk")
                     await asyncio.sleep(0.05)
                     assert len(heard) < 20_000
+                logs = [*map(rig.farm.log_of, rig.stores)]
+                await until(lambda: any("flooding machine" in log.read_text() for log in logs))
 
     uvloop.run(story())
+
+
+def test_what_a_machine_has_sent_while_a_coordinator_was_paused_is_no_flood(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    now_s = 100.0
+    monkeypatch.setattr(floods, "time", SimpleNamespace(monotonic=lambda: now_s))
+    budgets = floods.MessageBudgets()
+    now_s += 600
+    assert all(budgets.allows("large", 100) for _ in range(600 * 64))
+    for _ in range(100):
+        now_s += 1
+        budgets.note_any_message()
+    assert not all(budgets.allows("large", 100) for _ in range(600 * 64))
+    assert budgets.allows("another", 100)
+
+
+def test_a_connection_under_tls_ends_with_no_warning(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def story() -> None:
+        async with running_stores(tmp_path, tls=True) as rig, rig.client() as storage:
+            await storage.bus.connected.wait()
+            await rig.stop(*rig.stores)
+
+    asyncio.run(story())
+    assert "eof_received" not in caplog.text
 
 
 def test_an_idle_worker_finds_the_bus_on_machines_that_its_file_does_not_list(

@@ -14,6 +14,7 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
+from winnow.farm.storage.access import floods
 
 # A store sends this to the nodes that are connected to it, for as long as it is in touch with a
 # majority of the stores. A node moves to another store after SILENCE_S without one. Pings would not
@@ -36,6 +37,8 @@ CONNECTION_ERRORS = (OSError, RuntimeError, nats.errors.Error)
 Call = TypeVar("Call", bound=Callable[..., Awaitable[object]])
 
 logger = logging.getLogger(__name__)
+# nats-py turns TLS on in a way that makes asyncio give this warning whenever a connection ends.
+logging.getLogger("asyncio").addFilter(lambda record: "from eof_received()" not in str(record.msg))
 
 
 class StoreBus:
@@ -49,6 +52,8 @@ class StoreBus:
         self._listeners: list[tuple[str, Callable[[Msg], Awaitable[None]]]] = []
         self._silent_s = 0.0
         self._is_dropping = False
+        self._budgets = floods.MessageBudgets()
+        self._flooding: set[str] = set()  # the machines that the stores are yet to be told of
         self.connected = asyncio.Event()
 
     async def publish(self, subject: str, data: bytes) -> None:
@@ -71,9 +76,14 @@ class StoreBus:
         await self._subscribe(subject, lambda message: receive(message.data))
 
     async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
-        await self._subscribe(
-            f"{subject}.*", lambda message: receive(message.subject.split(".")[-1], message.data)
-        )
+        def hear(message: Msg) -> None:
+            machine = message.subject.split(".")[-1]
+            if self._budgets.allows(machine, len(message.data)):
+                receive(machine, message.data)
+            else:
+                self._flooding.add(machine)
+
+        await self._subscribe(f"{subject}.*", hear)
 
     async def _subscribe(self, subject: str, receive: Callable[[Msg], None]) -> None:
         async def listener(message: Msg) -> None:
@@ -150,6 +160,7 @@ class StoreBus:
     async def _listen(self, client: Client) -> None:
         async def hear_beacon(_: Msg) -> None:
             self._silent_s = 0.0
+            self._budgets.note_any_message()
 
         try:
             self._client = client
@@ -162,6 +173,10 @@ class StoreBus:
             while client.is_connected and self._silent_s < SILENCE_S:
                 await asyncio.sleep(BEACON_EVERY_S)
                 self._silent_s += BEACON_EVERY_S
+                flooding, self._flooding = self._flooding, set()
+                for machine in flooding:
+                    logger.warning("%s sends too many messages, and is disconnected", machine)
+                    await self.publish(floods.SUBJECT, machine.encode())
         finally:
             self._client = None
             await hang_up(client)

@@ -13,6 +13,7 @@ from urllib.parse import quote
 from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
 from winnow.farm.machines.gatekeeper import issuer_of
 from winnow.farm.service import MemoryFiles
+from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON, LOGIN_S
 from winnow.farm.storage.access.calls import PROTOCOL
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
@@ -107,7 +108,9 @@ def _accounts(config: StoreConfig) -> dict[str, object]:
         return {"user": f"store-{account}", "password": config.access.password}
 
     coordinator = {"user": "coordinator-bus", "password": config.coordinator_password}
+    # Coordinators tell the gatekeepers which machines send too much.
+    imported = {"stream": {"account": "bus", "subject": floods.SUBJECT}}
     return {
-        "system": {"users": [store("system")]},
-        "bus": {"users": [store("bus"), coordinator]},
+        "system": {"users": [store("system")], "imports": [imported]},
+        "bus": {"users": [store("bus"), coordinator], "exports": [{"stream": floods.SUBJECT}]},
     }
