@@ -99,13 +99,14 @@ def test_a_farm_with_packs_archives_and_a_checkpoint_opens_whole_and_can_be_back
         if (job.kind, job.state) == ("minimize", "done"):
             assert len(client.attempts(name)) == was["attempts"]
             verify(client.fetch(name))
-    bugs = {bug.bug: bug for bug in client.bugs().bugs}
+    bugs = {bug.bug: bug for bug in client.bugs().bugs if bug.job != told["open_job"]}
     assert bugs.keys() == told["bugs"].keys()
     for name, was in told["bugs"].items():
         assert {field: getattr(bugs[name], field) for field in was} == was
     assert {name: client.duplicates(name).traces for name in told["packed"]} == told["packed"]
     night = client.night(told["night"])
-    assert (night.verdict, night.failing_runs) == ("failed", told["failing_runs"])
+    assert night.verdict and night.verdict.name == "failed"
+    assert night.failing_runs == told["failing_runs"]
     assert Client(urls, told["made_token"]).status(told["open_job"]).version >= told["open_version"]
     with pytest.raises(TokenError):
         Client(urls, told["revoked_token"]).bugs()

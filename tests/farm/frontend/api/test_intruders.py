@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import httpx
@@ -209,3 +210,21 @@ def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_i
         assert [http.get(path).status_code for path in paths] == [200, 200, 200, 200]
         monkeypatch.setattr(common, "RECENT_S", 0.0)
         assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut looks like an outage")
+def test_a_coordinator_that_is_cut_off_hands_out_no_trace_after_three_seconds(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with (
+        served() as farm,
+        httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer s"}, timeout=60) as http,
+    ):
+        trace = http.post("/v1/traces", content=_trace("run")).json()["trace"]
+        no_quorum = AsyncMock(side_effect=UnavailableError("the stores do not answer"))
+        monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
+        later_s = time.monotonic() + 4
+        monkeypatch.setattr(
+            "winnow.farm.records.tokens.time", SimpleNamespace(monotonic=lambda: later_s)
+        )
+        assert http.get(f"/v1/traces/{trace}").status_code == 503
