@@ -24,6 +24,7 @@ from winnow.trace.targets.target_file import load_target
 KESTREL = load_target(Path(__file__).parents[2] / "targets" / "kestrel" / "target.toml")
 TIMERS = {"timers": "controller"}
 SETTLE = {"do": "settle"}
+TRIES_TO_RULE_OUT_LUCK = 10  # an election that is not steered may still go the right way
 
 
 def winning(replica: int | str, **more: float) -> dict[str, object]:
@@ -104,7 +105,7 @@ time.sleep(0.5 if replica == 1 else 0.8)
 
 @pytest.mark.xfail(
     raises=AssertionError,
-    strict=False,
+    strict=True,
     reason="asleep, it looks like one that waits for a rival's vote",
 )
 def test_or_though_it_alone_sleeps_for_long_once_it_listens(tmp_path: Path) -> None:
@@ -112,7 +113,8 @@ def test_or_though_it_alone_sleeps_for_long_once_it_listens(tmp_path: Path) -> N
 listener = socket.create_server(("127.0.0.1", port))
 time.sleep(10 if replica == 2 else 0.4)
 """)
-    assert elected(run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})) == [2]
+    for _ in range(TRIES_TO_RULE_OUT_LUCK):
+        assert elected(run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})) == [2]
 
 
 def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:
@@ -147,20 +149,24 @@ def with_timeouts(seconds: str) -> Target:
 
 
 _NO_QUICK_ONE = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="nothing shows how short a timeout can be"
+    raises=AssertionError, strict=True, reason="nothing shows how short a timeout can be"
 )
 
 
-@pytest.mark.parametrize("usual_s", [6.9, pytest.param(12.6, marks=_NO_QUICK_ONE)])
+@pytest.mark.parametrize(
+    ("usual_s", "tries"),
+    [(6.9, 1), pytest.param(12.6, TRIES_TO_RULE_OUT_LUCK, marks=_NO_QUICK_ONE)],
+)
 def test_even_a_slow_one_if_a_rival_now_draws_the_shortest_timeout(
-    tmp_path: Path, usual_s: float
+    tmp_path: Path, usual_s: float, tries: int
 ) -> None:
     slow = with_timeouts(f"(12.6 if self.term == 2 else {usual_s}) + own")
-    recorded = run(tmp_path, slow, *failover(), *failover(), *failover())
     hasty = with_timeouts("12.6 if (self.term, own) == (2, 0) else 6.9")
-    replayer = Replayer(recorded, hasty)
-    replayer.attempt(Subsequence(replayer.planner.numbers), tmp_path / "log")
-    assert elected(read_trace(tmp_path / "log")) == elected(recorded) == [0, 1, 0, 1]
+    for _ in range(tries):
+        recorded = run(tmp_path, slow, *failover(), *failover(), *failover())
+        replayer = Replayer(recorded, hasty)
+        replayer.attempt(Subsequence(replayer.planner.numbers), tmp_path / "log")
+        assert elected(read_trace(tmp_path / "log")) == elected(recorded) == [0, 1, 0, 1]
 
 
 def test_an_outage_that_brought_no_election_brings_none_in_a_replay(tmp_path: Path) -> None:
