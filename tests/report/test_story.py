@@ -73,6 +73,19 @@ def test_each_rate_says_which_clock_it_came_from() -> None:
     assert "With idle time skipped, it came back in 7 of 7" in told
 
 
+def test_an_early_result_says_how_little_its_few_replays_show_of_its_rate() -> None:
+    early = replace(CLAIM, rate=Rate(5, 5), is_early=True)
+    assert "in 55% of its replays could have done as well" in rate_in_words(early)[0]
+    assert "hardly" not in rate_in_words(replace(early, skipping_rate=Rate(9, 9)))[0]
+
+
+def test_a_page_does_not_rule_timing_out_for_a_result_that_repeats() -> None:
+    told = replace(explain(parse_trace(result_of(trace_of()))), orderings=[], has_a_burst=False)
+    assert told.proof
+    repeated = replace(told, proof=replace(told.proof, repeat=18))
+    assert "timing does not matter" not in page_of(repeated, "result")
+
+
 def test_only_its_own_unexplained_misses_make_a_result_random() -> None:
     hit, miss = Attempt("reproduced", ""), Attempt("missed", "")
     lost_its_order, cut_short = (

@@ -2,6 +2,7 @@
 
 import shlex
 from itertools import dropwhile
+from math import comb
 
 from msgspec.structs import replace
 
@@ -24,6 +25,8 @@ from winnow.trace.words import (
 )
 
 _LAST_LINES_COMPARED = 2  # a complaint, and the farewell that may follow it
+_REPLAYS_TO_MEASURE = 12
+_CHANCE_OF_LUCK = 0.05
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
@@ -178,11 +181,35 @@ def rate_in_words(certificate: Certificate) -> list[str]:
         told.append(f"In {counted(floods, 'more replay')}, the controller flooded instead.")
     if certificate.is_early:
         told.append("The search had not ended, so an input, ordering or seed here may be needless.")
+        told += _unmeasured_rate(certificate)
     by_chance = (
         "It missed with its orderings kept, and no other order made it dependable. So it is random "
         "inside the controller, or rests on a race that does not show from outside."
     )
     return [*filter(None, [" ".join(told)]), *[by_chance] * certificate.is_random]
+
+
+def _unmeasured_rate(certificate: Certificate) -> list[str]:
+    """Says how low the rate may be, if the replays were too few to call a result dependable."""
+    rates = [*filter(None, (certificate.rate, certificate.skipping_rate))]
+    hits, replays = sum(each.hits for each in rates), sum(each.replays for each in rates)
+    if not 0 < replays < _REPLAYS_TO_MEASURE:
+        return []
+    return [
+        "Its rate has hardly been measured: one that comes back in "
+        f"{_least_rate(hits, replays):.0%} of its replays could have done as well."
+    ]
+
+
+def _least_rate(hits: int, replays: int) -> float:
+    """The lowest rate, in steps of 5%, at which so many hits would be no great luck."""
+
+    def chance(rate: float) -> float:
+        counts = range(hits, replays + 1)
+        return sum(comb(replays, it) * rate**it * (1 - rate) ** (replays - it) for it in counts)
+
+    rates = (percent / 100 for percent in range(0, 100, 5))
+    return next((rate for rate in rates if chance(rate) >= _CHANCE_OF_LUCK), 1.0)
 
 
 def _without_orderings(result: Trace) -> str:
