@@ -15,6 +15,6 @@ def describe_bug(bug: Bug) -> str:
     if bug.doubt:
         what += " (in doubt: its result may show another bug than its failure did)"
     if bug.second_searches:
-        what += f" ({counted(bug.second_searches, 'run')} listed twice, for a second search)"
+        what += f" (and the second search of {counted(bug.second_searches, 'counted run')})"
     failures = counted(bug.failures, "failure")
     return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"

@@ -36,6 +36,7 @@ def report_on(
     sorter, is_timed = triage.sorter, job.night.is_timed
     found = dict.fromkeys(catalog.ids_in(job.job, "minimize"), 1)
     searches = [*filter(None, map(catalog.get, sorter.searched_among(found)))]
+    found |= {it.job: 0 for it in searches if it.rules_out}
     found |= {it.like.job: it.count - it.listed for it in triage.packed.classes_of(job.job)}
     times = Counter[str]()
     for failure, count in found.items():

@@ -122,7 +122,7 @@ def _bugs_found(report: NightReport, alarms: Sequence[str]) -> str:
     news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
     news += f" and {states['fixed']:,} fixed only in another build" if states["fixed"] else ""
     unsorted = (times for bug, times in report.bugs if bug.state == "unsorted" if bug.bug in alarms)
-    if failures := sum(unsorted):
+    if failures := sum(max(times, 1) for times in unsorted):  # a second search counts no run
         news += f"; and {counted(failures, 'failure')} with no result yet, which may be new"
     if faults := report.outcomes.runs.get(Reason.BUILD_AT_FAULT):
         news += f"; and {counted(faults, 'run')} in which the build did not start or finish"

@@ -87,8 +87,11 @@ def test_a_failure_of_a_build_with_other_replicas_does_not_keep_a_bug_open(tmp_p
     bug = bug_of(record_cuts(one, tmp_path / "one.trace", (1, 2)))
     assert bug_of(record_cuts(two, tmp_path / "two.trace", (1, 2))) == bug
     mended = toy_target(tmp_path / "mended")
-    as_json("fixed", bug, "--target", mended, "--confidence", "0.75")
+    check = "fixed", bug, "--target", mended, "--confidence", "0.75"
+    assert "1 other failure of the bug cannot be replayed" in as_json(*check, status=4)["reason"]
+    as_json(*check)
     assert as_json("bugs", bug)["bug"]["state"] == "fixed"
+    assert [each["state"] for each in as_json("bugs")["bugs"]] == ["new", "fixed"]
 
 
 @pytest.mark.usefixtures("farm")

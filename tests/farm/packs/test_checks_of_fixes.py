@@ -91,3 +91,23 @@ def test_a_row_of_packed_failures_cannot_be_split_off(flooded: tuple[Client, lis
     (row,) = (each.job for each in client.bug("one").failures if each.is_packed)
     with pytest.raises(BadInputError, match="have no jobs"):
         client.split("one", [row])
+
+
+async def _let_the_retention_pass(storage: MemoryStorage) -> None:
+    farm = Coordinator("later", storage, 0.1, Limits(), True)
+    await farm.triage.refresh()
+    (night,) = farm.catalog.nights()
+    await farm.nights.put_away(await farm.nights.cancel(night, "test"), 0)
+    assert await farm.packs.sweep(storage.ledger.unix_s() + 1)
+
+
+def test_packed_failures_that_the_retention_has_deleted_are_left_open() -> None:
+    storage, planted = MemoryStorage(), replace(PLANTED, first_guess=GUESS)
+    asyncio.run(_flood(storage, [standin_trace(planted, "look", str(run)) for run in range(5)]))
+    asyncio.run(_let_the_retention_pass(storage))
+    with served(storage.contents) as farm:
+        client = Client([farm.url], "s")
+        with pytest.raises(NotFixedError, match="5 other failures of the bug cannot be replayed"):
+            _check(client)
+        assert sorted(bug.failures for bug in client.bugs(0.0).bugs) == [2, 5]
+        _check(client)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterator, Mapping
+from types import SimpleNamespace
 from typing import Any, Literal
 
 import pytest
@@ -12,17 +13,19 @@ from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.frontend.api.served import WITH_AN_OPERATOR, served
 from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
+from winnow.cli.farm import fixes
 from winnow.cli.farm.night import _terms
 from winnow.farm.client import Client
 from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import Job, JobVerdict, NightTerms
+from winnow.farm.jobs import Job, JobVerdict, NightTerms, NotFoundError
 from winnow.farm.rechecks import known_bugs
+from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.triage.records import Bug, FixCheck, FixVerdict
 from winnow.farm.triage.service import Triage
 from winnow.fixes.counts import Counts
-from winnow.fixes.replaying import FailingTrace
+from winnow.fixes.replaying import FailingTrace, TracesOfBug
 from winnow.fixes.reports import BuildComparison, FixReport
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
@@ -44,6 +47,7 @@ class Project:
         self.client = Client([url], "a")
         self.url = url
         self.cause_of: dict[str, str] = {}  # by job, trace and result
+        self.deleted: set[str] = set()  # the traces that are past the retention
         self._contents = contents
         self._found_in: dict[str, Target] = {}  # by trace
 
@@ -73,6 +77,14 @@ class Project:
         known = known_bugs.KnownBugs(self.client, target, f"night {time.time()}")
         return _terms(fail_on, [], known.recheck(time.monotonic() + 600))
 
+    def check_fix(self, job: str, target: Target) -> FixReport:
+        """As `winnow fixed` does."""
+        bug = self.bug(job)
+        traces = traces_of_bug(
+            self.client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES, to_check=target
+        )
+        return fixes._tell_the_farm(bug.bug, self.check_build(traces, target), target)
+
     def start(self, target: Target, terms: NightTerms, key: str | None = None) -> str:
         request = NightRequest(target, {"ring": TOPOLOGY}, 600, seed=1, terms=terms)
         return self.client.start_night(request, key).job
@@ -94,14 +106,27 @@ class Project:
 
     def check_build(self, traces: Iterator[FailingTrace], target: Target, *_: object) -> FixReport:
         rows = []
-        for trace in traces:
+        fetched = TracesOfBug(traces)
+        for trace in fetched.found:
             new = Counts(reproduced=int(self.cause_of[trace.data.decode()] in target.command))
             rows.append(BuildComparison(trace.name, Counts(reproduced=1), new, trace.source))
         is_there = any(each.new.reproduced for each in rows)
+        if fetched.error and not is_there:
+            return FixReport("inconclusive", str(fetched.error), rows)
         return FixReport("still-there" if is_there else "fixed", "it was replayed", rows)
 
     def still_failing(self, blobs: Mapping[str, str], target: Target, _times: int) -> Leftovers:
-        return Leftovers([it for it in blobs if self.cause_of[blobs[it]] in target.command], [])
+        gone = [it for it in blobs if blobs[it] in self.deleted]
+        failing = (it for it in blobs if self.cause_of[blobs[it]] in target.command)
+        return Leftovers([it for it in failing if it not in gone], [], gone)
+
+    def delete_trace_of(self, job: str) -> None:
+        self.deleted.add(self.client.status(job).trace or "")
+
+    def fetch(self, blob: str) -> bytes:
+        if blob in self.deleted:
+            raise NotFoundError(f"trace {blob} was deleted")
+        return blob.encode()
 
     def minimize(self, data: bytes, _key: str) -> None:
         trace = data.decode()
@@ -112,7 +137,7 @@ class Project:
 def project(monkeypatch: pytest.MonkeyPatch) -> Iterator[Project]:
     with served(contents := Contents(), WITH_AN_OPERATOR) as farm:
         made = Project(contents, farm.url)
-        monkeypatch.setattr(made.client, "fetch", str.encode)
+        monkeypatch.setattr(made.client, "fetch", made.fetch)
         monkeypatch.setattr(FailingTrace, "__post_init__", lambda _: None)
         monkeypatch.setattr(made.client, "submit", made.minimize)
         monkeypatch.setattr(FarmReplays, "still_failing", made.still_failing)
@@ -120,4 +145,6 @@ def project(monkeypatch: pytest.MonkeyPatch) -> Iterator[Project]:
         monkeypatch.setattr(known_bugs, "check_build", made.check_build)
         monkeypatch.setattr(known_bugs, "after_a_glance_at_originals", lambda *given: given[2])
         monkeypatch.setattr("winnow.farm.rechecks.bug_traces._obstacle", lambda *_: "")
+        monkeypatch.setattr(fixes, "connect", lambda: made.client)
+        monkeypatch.setattr(made.client, "farm", lambda: SimpleNamespace(workers=1))
         yield made

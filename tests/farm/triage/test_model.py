@@ -1,4 +1,9 @@
-"""Random nights, fixes, merges, splits and mutes, held against what the builds truly have."""
+"""Random steps of users and of the farm, held against what the builds truly have.
+
+The steps are failures, nights, checks of fixes, merges, splits, mutes and deletions of traces, in
+two projects. Some come in the middle of a night. Each night ends by being cancelled, and after each
+step a restarted coordinator must list the same bugs.
+"""
 
 import random
 from contextlib import suppress
@@ -7,7 +12,8 @@ import pytest
 
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from winnow.farm.jobs import JobVerdict
-from winnow.farm.triage.records import BugEdit
+from winnow.farm.rechecks.known_bugs import KnownBugs
+from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 
@@ -16,19 +22,70 @@ from winnow.trace.targets.target import Target
 CAUSES = ("a1", "a2", "a3", "b1")
 
 
-def _check_a_night(project: Project, target: Target, jobs: list[str]) -> tuple[str, JobVerdict]:
-    before = {job: project.bug(job) for job in jobs if project.cause_of[job] in target.command}
-    night = project.start(target, project.recheck(target))
-    verdict = project.end(night)
-    if not before:
-        assert is_clean(verdict), "a build with no known bug is blamed"
-    for job, earlier in before.items():
-        if earlier.state in ("fixed", "unsorted"):
-            continue
-        now = project.bug(job)
-        assert now.state != "fixed", f"{job} is closed, and still fails"
-        assert now.muted or earlier.muted or not is_clean(verdict), f"{job} still fails"
-    return night, verdict
+PROJECTS = ("sample", "other")
+STEPS = (*["fail"] * 4, "night", "night", "fix", "merge", "split", "mute", "delete")
+
+
+class Story:
+    def __init__(self, project: Project, seed: int) -> None:
+        self.project, self.chance = project, random.Random(seed)
+        self.builds = [build(f"{name}-0", *CAUSES, name=name) for name in PROJECTS[::-1]]
+        self.jobs = [project.fail(self.builds[-1], "a1") for _ in range(2)]
+        self.verdicts: dict[str, JobVerdict] = {}
+
+    def step(self, action: str) -> None:
+        project, client, chance = self.project, self.project.client, self.chance
+        one, other = chance.choices(self.jobs, k=2)
+        target = chance.choice(self.builds[-3:])
+        if action == "fail" and (causes := [it for it in CAUSES if it in target.command]):
+            self.jobs.append(project.fail(target, chance.choice(causes), chance.random() < 0.5))
+        elif action == "night":
+            self._night(self._new_build() if chance.random() < 0.7 else target)
+        elif action == "fix" and project.bug(one).state != "unsorted":
+            self._fix(one, self._new_build())
+        elif action == "delete" and client.status(one).state == "duplicate":
+            project.delete_trace_of(one)
+        with suppress(BadInputError):
+            if action == "merge":
+                client.merge(one, other)
+            elif action == "split":
+                client.split(one, chance.choice(([], [one])), with_roads=chance.random() < 0.5)
+            elif action == "mute":
+                client.edit(one, BugEdit(muted=chance.choice(("", "it can wait"))))
+        _check_the_list(project, self.jobs)
+
+    def _new_build(self) -> Target:
+        causes = self.chance.sample(CAUSES, self.chance.randint(0, 4))
+        self.builds.append(build(f"v{len(self.builds)}", *causes))
+        return self.builds[-1]
+
+    def _bugs_in(self, target: Target) -> dict[str, Bug]:
+        """By job, the entry of each failure that this build truly has."""
+        project = self.project
+        return {it: project.bug(it) for it in self.jobs if project.cause_of[it] in target.command}
+
+    def _fix(self, job: str, target: Target) -> None:
+        before = self._bugs_in(target)
+        self.project.check_fix(job, target)
+        for failing, bug in self._bugs_in(target).items():
+            assert bug.state != "fixed" or before[failing].state in ("fixed", "unsorted"), failing
+
+    def _night(self, target: Target) -> None:
+        project, before = self.project, self._bugs_in(target)
+        terms, may_lack_traces = project.recheck(target), bool(project.deleted)
+        night, checked = project.start(target, terms), self._bugs_in(target)
+        meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
+        self.step(meanwhile)
+        verdict = self.verdicts[night] = project.end(night)
+        if not (before or may_lack_traces or meanwhile):
+            assert is_clean(verdict), "a build with no known bug is blamed"
+        for job, earlier in before.items():
+            is_own = project.client.status(job).target == target.name
+            # Of a fixed bug, a night replays only the results and what has joined it since.
+            if is_own and earlier.state not in ("fixed", "unsorted"):
+                assert checked[job].state != "fixed", f"{job} is closed, and still fails"
+                is_muted = earlier.muted or checked[job].muted or project.bug(job).muted
+                assert is_muted or not is_clean(verdict), f"{job} still fails"
 
 
 def _check_the_list(project: Project, jobs: list[str]) -> None:
@@ -47,27 +104,10 @@ def _check_the_list(project: Project, jobs: list[str]) -> None:
 
 @pytest.mark.parametrize("seed", range(12))
 def test_no_night_passes_an_open_bug_and_no_fix_closes_a_failure_that_still_fails(
-    project: Project, seed: int
+    project: Project, seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    chance, client = random.Random(seed), project.client
-    builds, verdicts = [build("v0", *CAUSES)], dict[str, JobVerdict]()
-    jobs = [project.fail(builds[0], "a1") for _ in range(2)]
-    for step in range(30):
-        action = chance.choice(("fail", "fail", "fail", "night", "night", "merge", "split", "mute"))
-        one, other, target = chance.choice(jobs), chance.choice(jobs), chance.choice(builds[-2:])
-        if action == "fail" and (causes := [it for it in CAUSES if it in target.command]):
-            jobs.append(project.fail(target, chance.choice(causes), chance.random() < 0.5))
-        elif action == "night":
-            if chance.random() < 0.7:
-                target = build(f"v{step + 1}", *chance.sample(CAUSES, chance.randint(0, 4)))
-                builds.append(target)
-            verdicts.update([_check_a_night(project, target, jobs)])
-        with suppress(BadInputError):
-            if action == "merge":
-                client.merge(one, other)
-            elif action == "split":
-                client.split(one, chance.choice(([], [one])), with_roads=chance.random() < 0.5)
-            elif action == "mute":
-                client.edit(one, BugEdit(muted=chance.choice(("", "it can wait"))))
-        _check_the_list(project, jobs)
-    assert {night: client.status(night).verdict for night in verdicts} == verdicts
+    monkeypatch.setattr(KnownBugs, "_try", lambda *_: None)  # as if each declared its `project`
+    story = Story(project, seed)
+    for _ in range(30):
+        story.step(story.chance.choice(STEPS))
+    assert {it: project.client.status(it).verdict for it in story.verdicts} == story.verdicts

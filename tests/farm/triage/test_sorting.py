@@ -326,16 +326,14 @@ def test_a_second_search_that_shows_no_bug_beyond_doubt_leaves_its_failure_unsor
     assert members(sorted_from(first, second)) == expected
 
 
-@pytest.mark.parametrize(
-    ("usual", "rare", "is_filed"), [(19, 1, True), (18, 1, False), (19, 3, False)]
-)
-def test_a_rare_look_alike_has_its_entry_and_leaves_a_floods_duplicates_where_they_are(
-    usual: int, rare: int, is_filed: bool
+@pytest.mark.parametrize(("usual", "rare"), [(19, 1), (18, 1), (19, 3), (500, 1)])
+def test_a_duplicate_is_unsorted_if_even_one_result_of_another_bug_explains_it(
+    usual: int, rare: int
 ) -> None:
     results = [_result(f"u{number}", "takeover") for number in range(usual)]
     results += [replace(_result(f"r{number}", "takeover"), shape="odd") for number in range(rare)]
     sorter = sorted_from(_unexamined("c", "takeover"), *results)
-    assert sorter.bug_of("c") == (sorter.bug_of("u0") if is_filed else "dead-link")
+    assert sorter.bug_of("c") == "dead-link"
     assert sorter.bug(digest("dead-link", "odd"), 0).failures == rare
 
 

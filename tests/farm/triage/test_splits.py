@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
-from tests.farm.triage.project import Project, build, project  # noqa: F401 (a fixture)
+from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from tests.farm.triage.test_sorting import members, sorted_from
 from winnow.cli.farm import fixes
 from winnow.farm.client import Client
@@ -62,12 +62,32 @@ def test_a_token_that_cannot_replay_the_other_failures_is_not_told_that_they_are
     assert fixes._tell_the_farm(job, FixReport("fixed", ""), build("v2")).verdict == "inconclusive"
 
 
+def test_a_fix_closes_no_failure_whose_trace_was_deleted(project: Project) -> None:
+    first, _, deleted = (project.fail(V1, "a1", it) for it in (False, False, True))
+    project.delete_trace_of(deleted)
+    assert not is_clean(project.night(v2 := build("v2")))
+    assert "fixed" not in (project.bug(first).state, project.bug(deleted).state)
+    assert not is_clean(project.night(v2))
+    assert (project.bug(first).state, project.bug(deleted).state) == ("fixed", "new")
+    project.client.edit(deleted, BugEdit(muted="nothing is left of it"))
+    assert is_clean(project.night(v2))
+
+
+def test_a_failure_that_joins_a_fixed_bug_is_replayed_in_the_next_night(project: Project) -> None:
+    first, _, old = (project.fail(V1, "a1", it) for it in (False, False, True))
+    assert is_clean(project.night(v2 := build("v2", "a3")))
+    project.delete_trace_of(old)
+    late = project.fail(V1, "a3", is_duplicate=True)
+    assert project.night(v2).alarms == (project.bug(late).bug,)
+    assert project.bug(first).state == project.bug(old).state == "fixed"
+
+
 def test_a_run_that_is_searched_twice_counts_once() -> None:
     first = failure("a", "flap", doubt="It may be another bug")
     second = replace(first, job="again", doubt=None, shape="crash", rules_out=diagnosis())
     sorter = sorted_from(first, second, failure("b", "flap"))
     assert sorter.runs_since(0.0) == 2
-    assert sum(bug.failures - bug.second_searches for bug in sorter.bugs(0.0)) == 2
+    assert sum(bug.failures for bug in sorter.bugs(0.0)) == 2
 
 
 @pytest.mark.xfail(strict=True, reason="only a fix tells two bugs with one diagnosis apart")

@@ -264,7 +264,7 @@ def _tell_the_farm(
         client = connect()
         known = client.bug(bug).bug
         jobs = failing_jobs(finding, known)
-        has_more = is_gone_by_its_own_road(finding) and known.failures > 1
+        has_more = is_gone_by_its_own_road(finding) and known.failures + known.second_searches > 1
         has_workers = has_more and client.farm().workers > 0
         if has_more and not has_workers and verdict == "fixed":
             reason = (

@@ -6,6 +6,8 @@
     fixed             still there                    it has come back
     fixed             fixed                          nothing: the build that fixed it stays the same
 
+Failures that have joined a fixed bug since its last check are replayed too, once.
+
 Every job has an idempotency key that is made from the command's own, so the same command run again
 finds its replays already made.
 """
@@ -21,7 +23,12 @@ from msgspec import Struct
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road, sort_leftovers
+from winnow.farm.rechecks.leftovers import (
+    NotFixedError,
+    cleared_among,
+    is_gone_by_its_own_road,
+    sort_leftovers,
+)
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.rechecks.other_projects import may_have, report_if_shown
 from winnow.farm.triage.records import Bug, FixCheck, StoredBuild
@@ -171,10 +178,17 @@ class KnownBugs:
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
         is_own = bug.is_of(self._stored.target)
-        if not was_fixed and is_gone_by_its_own_road(report):
+        is_still_fixed = was_fixed and verdict == "fixed"
+        failures = self._client.bug(bug.bug).failures if is_still_fixed else []
+        cleared = cleared_among(bug, failures)
+        if is_still_fixed and len(cleared) == len(failures):
+            return Recheck(bug, "still-fixed", reason)
+        if is_still_fixed or (not was_fixed and is_gone_by_its_own_road(report)):
             try:
                 judged = as_judged_in(report, self._target)
-                leftovers = sort_leftovers(self._client, bug, judged, site, may_split=is_own)
+                leftovers = sort_leftovers(
+                    self._client, bug, judged, site, may_split=is_own, but_for=cleared
+                )
             except NotFixedError as error:
                 leftovers, jobs = "", [*jobs, *error.jobs]
                 if verdict == "fixed":
@@ -182,14 +196,14 @@ class KnownBugs:
             if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
                 return self._recheck(self._client.bug(bug.bug).bug, site)
             reason = f"{reason}. {leftovers}".rstrip(". ")
-        if was_fixed and verdict == "fixed":
-            return Recheck(bug, "still-fixed", reason)
         if is_own:
             build = self._stored.build
             check = FixCheck(verdict, build.label, reason[:1000], build.digest)
             # The same verdict is news again if another check has come in between.
             key = f"{self._key} {verdict} {bug.checked_unix_s}"
             bug = self._client.note_check(bug.bug, check, key, jobs)
+        if was_fixed and verdict == "fixed":
+            return Recheck(bug, "still-fixed", reason)
         if verdict == "fixed":
             is_gone = bug.state == "fixed" or not is_own
             return Recheck(bug, "gone" if is_gone else "still-there", reason)

@@ -10,10 +10,12 @@ the fixed build:
   the bug that is now fixed, or they were taken for its duplicates. Those are also minimized now.
 - The failures whose every replay another bug cuts short have not been tested. They become an open
   bug too. To keep the first one open for them would close no common bug until all were fixed.
+- Some cannot be replayed at all, since the retention has deleted them or they do not fit the build.
+  They become an open bug as well, and the check is inconclusive. The next one can close the rest.
 """
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 
 from winnow.farm.client import Client
@@ -59,27 +61,46 @@ def is_gone_by_its_own_road(report: FixReport) -> bool:
     return report.verdict == "fixed" or is_of_others
 
 
+def cleared_among(bug: Bug, failures: Sequence[Failure]) -> set[str]:
+    """The failures that a fixed bug had at its latest clean check, which has replayed them.
+
+    Those of an old build may join it later, and do not bring it back.
+    """
+    is_clean = bug.check and bug.check.verdict == "fixed"
+    checked_unix_s = (bug.checked_unix_s if is_clean else bug.fixed_unix_s) or 0.0
+    return {it.job for it in failures if bug.state == "fixed" and it.ended_unix_s <= checked_unix_s}
+
+
 def sort_leftovers(
-    client: Client, bug: Bug, fixed: Target, site: FarmReplays, *, may_split: bool = True
+    client: Client,
+    bug: Bug,
+    fixed: Target,
+    site: FarmReplays,
+    *,
+    may_split: bool = True,
+    but_for: Collection[str] = (),
 ) -> str:
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
     Such failures were never that bug, so they become a new one. Returns sentences that say what was
     done, or "" if every one of them has passed. Raises NotFixedError if they must stay in the
     bug, as when they are all that it had before a merge, or if one got no verdict. Without
-    `may_split` they always stay, and the list of bugs is not changed.
+    `may_split` they always stay, and the list of bugs is not changed. The jobs in `but_for` are
+    not replayed.
     """
     sorting = _Sorting(client, bug, fixed, site, may_split)
+    sorting.pass_over(but_for)
     if may_split and any(each.is_packed for each in client.bug(bug.bug).failures):
         sorting.unpack()
     failures = client.bug(bug.bug).failures
     roads = {each.shape: each.job for each in failures if each.shape not in (None, bug.shape)}
-    results = {job: client.status(job).result or "" for job in roads.values()}
+    results = {job: client.status(job).result or "" for job in roads.values() if job not in but_for}
     # A split may leave duplicates unsorted, so all that were listed before it are replayed.
     sorting.set_apart(results, _REPLAYS_OF_A_ROAD, "road")
     sorting.replay_originals(failures)
     sorting.replay_originals(client.bug(bug.bug).failures)  # those that have come meanwhile
     sorting.replay_what_stays_packed()
+    sorting.require_replays()
     sorting.require_verdicts()
     return " ".join(sorting.told)
 
@@ -97,7 +118,11 @@ class _Sorting:
         self._handled = {bug.job}  # the jobs that were replayed, or have gone to an open bug
         self._owed: set[str] = set()  # those that got no verdict
         self._cut_short: set[str] = set()
+        self._unreplayable: dict[str, int] = {}  # how many failures each of these stands for
         self._traces = {client.status(bug.job).trace or ""}  # that were replayed
+
+    def pass_over(self, jobs: Collection[str]) -> None:
+        self._handled.update(jobs)
 
     def unpack(self) -> None:
         if not self._client.unpack_duplicates(self._bug, self._site.deadline_s):
@@ -116,13 +141,11 @@ class _Sorting:
             unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
         self._owed.update(unjudged)
         self._cut_short.update(cut_short)
+        self._unreplayable |= dict.fromkeys(unreplayable, 1)
         if jobs and not self._may_split:
             raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
         for start in range(0, len(jobs), MAX_SPLIT_JOBS):
             self._split_off(jobs[start : start + MAX_SPLIT_JOBS], what)
-        if unreplayable:
-            lacking = counted(len(unreplayable), what)
-            self.told.append(f"Deleted, or not comparable with it: {lacking}.")
         return jobs
 
     def _split_off(self, jobs: list[str], what: str) -> None:
@@ -160,34 +183,42 @@ class _Sorting:
     def replay_what_stays_packed(self) -> None:
         """Replays the packed failures that the bug lists no job for, such as its spot checks."""
         client, blobs = self._client, dict[str, str]()
-        in_packs = sum(each.count for each in client.bug(self._bug).failures if each.is_packed)
-        for packed in self._unreplayed_packed_ids() if in_packs else ():
+        for packed in self._unreplayed_packed_ids():
             if time.monotonic() > self._site.deadline_s:
                 raise NotFixedError("inconclusive", _NO_TIME_FOR_PACKS)
             blobs[packed] = client.submit(client.fetch(packed), minimize=False).trace
-        if in_packs > len(blobs):
-            self.told.append(f"Deleted: {counted(in_packs - len(blobs), 'packed duplicate')}.")
         if not blobs:
             return
         left = self._site.still_failing(blobs, self._fixed, _REPLAYS_OF_AN_ORIGINAL)
-        for packed in [*left.failing, *left.cut_short] if self._may_split else ():
+        to_set_apart = [*left.failing, *left.cut_short, *left.unreplayable]
+        for packed in to_set_apart if self._may_split else ():
             client.submit(client.fetch(packed), f"leftover {packed}")
         if left.failing:
             advice = " (it has a job now, which the next check splits off)" * self._may_split
             reason = f"the packed trace {left.failing[0]} still fails{advice}"
             # To note it as seen in this build would keep that from ever fixing the bug.
             raise NotFixedError("inconclusive" if self._may_split else "still-there", reason)
-        if left.unjudged:
-            reason = f"the packed trace {left.unjudged[0]} got no verdict on this build"
+        if owed := [*left.unjudged, *left.unreplayable]:
+            reason = f"the packed trace {owed[0]} got no verdict on this build"
             raise NotFixedError("inconclusive", reason)
 
     def _unreplayed_packed_ids(self) -> Iterator[str]:
-        replayed, after = {trace[:TRACE_DIGITS] for trace in self._traces}, None
-        while True:
-            page = self._client.duplicates(self._bug, after)
-            for packed in page.traces:
+        client, replayed = self._client, {trace[:TRACE_DIGITS] for trace in self._traces}
+        failures = client.bug(self._bug).failures
+        for alike in (it for it in failures if it.is_packed and it.job not in self._handled):
+            # The version of the record that stands for a class is the count of all its failures.
+            found, kept = client.status(alike.job).version, [*self._kept_ids_of(alike.job)]
+            if len(kept) < found:
+                self._unreplayable[alike.job] = alike.count
+            for packed in kept:
                 if packed.rpartition("-")[2] not in replayed and not self._is_listed(packed):
                     yield packed
+
+    def _kept_ids_of(self, packed_class: str) -> Iterator[str]:
+        after = None
+        while True:
+            page = self._client.duplicates(packed_class, after)
+            yield from page.traces
             if (after := page.next) is None:
                 return
 
@@ -198,19 +229,40 @@ class _Sorting:
                 return self._client.bug(job.job).bug.bug != self._bug
         return False
 
+    def _leave_open(self, jobs: list[str]) -> str:
+        """Makes open bugs of these failures, and gives their ids. It is empty if that is refused,
+        as when they are all that the bug had before a merge.
+        """
+        parts = (jobs[at : at + MAX_SPLIT_JOBS] for at in range(0, len(jobs), MAX_SPLIT_JOBS))
+        with suppress(BadInputError):
+            if self._may_split:
+                made = (self._client.split(self._bug, it, f"untested {it[0]}") for it in parts)
+                return " and ".join(each.bug for each in made)
+        return ""
+
+    def require_replays(self) -> None:
+        listed = self._client.bug(self._bug)
+        owed = {each.job for each in listed.failures} - cleared_among(listed.bug, listed.failures)
+        if not (jobs := sorted(self._unreplayable.keys() & owed)):
+            return
+        lacking = counted(sum(self._unreplayable[job] for job in jobs), "other failure")
+        reason = f"{lacking} of the bug cannot be replayed, being deleted or unfit for this build"
+        if made := self._leave_open(jobs):
+            reason += (
+                f". Bug {made} now keeps that open, until you mute it or a build that fits has "
+                "passed. Check again to close the rest"
+            )
+        else:
+            reason += f", such as that of job {jobs[0]} (`winnow split` takes one out)"
+        raise NotFixedError("inconclusive", ". ".join([reason, *self.told]).rstrip("."))
+
     def require_verdicts(self) -> None:
         untested = sorted(self._owed)
         # While any other is owed a verdict the bug stays open, and these may as well stay in it.
-        if untested and self._may_split and self._owed <= self._cut_short:
-            with suppress(BadInputError):  # they may be all that the bug had before a merge
-                some = untested[:MAX_SPLIT_JOBS]
-                made = self._client.split(self._bug, some, f"untested {some[0]}")
-                left = counted(len(some), "failure")
-                self.told.append(
-                    f"Cut short by another bug, and left open as bug {made.bug}: {left}."
-                )
-                untested = untested[MAX_SPLIT_JOBS:]
-        if untested:
+        if self._owed <= self._cut_short and (made := self._leave_open(untested)):
+            left = counted(len(untested), "failure")
+            self.told.append(f"Cut short by another bug, and left open as bug {made}: {left}.")
+        elif untested:
             reason = (
                 f"{counted(len(untested), 'other failure')} of the bug got no verdict on this "
                 f"build, such as that of job {untested[0]} (`winnow fixed` replays them with no "

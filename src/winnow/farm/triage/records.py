@@ -52,7 +52,7 @@ class Failure(Struct, frozen=True, gc=False):
     # A night's duplicates that lie in packs have no jobs. One record stands for `count` alike ones.
     is_packed: bool = False
     count: int = 1
-    is_second_search: bool = False  # of a run that its first search stands for too
+    is_second_search: bool = False  # its `count` is 0, since the first search counts its run
 
 
 class Road(Struct, frozen=True):
@@ -129,7 +129,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     is_by_skipping: bool = False
     freeze: Freeze = ""  # only if it is unsorted, and that holds of all its failures
     repeat: int = 1  # for how many rounds its best result is played at most
-    second_searches: int = 0  # how many of `failures` repeat a run that is listed already
+    second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
 
     def is_of(self, target: str) -> bool:

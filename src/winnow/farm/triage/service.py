@@ -144,7 +144,7 @@ class Triage:
             for job in whole:
                 if not self.sorter.may_be_of(found.bug, job):
                     raise BadInputError(f"job {job} is not a failure of bug {bug}")
-                if job in self._catalog.stand_ins:
+                if self._may_stand_for_more(job):
                     raise BadInputError(
                         f"{job} stands for failures that have no jobs (`winnow duplicates {job}` "
                         "lists them, and `winnow submit` gives one a job)"
@@ -159,6 +159,12 @@ class Triage:
         decision = await self._record(decide, key, by)
         assert isinstance(decision, records.Split | records.Unmerged)
         return self.bug(decision.bug)
+
+    def _may_stand_for_more(self, job: str) -> bool:
+        """Whether this counts packed failures of an open night. A split would take later ones."""
+        like = self._catalog.stand_ins.get(job)
+        night = self._catalog.get(like.part_of or "") if like else None
+        return night is not None and night.is_open
 
     async def note_check(
         self, bug: str, check: records.FixCheck, key: str, by: str, jobs: tuple[str, ...] = ()

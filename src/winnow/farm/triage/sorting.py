@@ -9,8 +9,8 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
    replays have shown to be mere helpers (`walking.py`). If the search may have slipped to another
    bug, a second job keeps the failure in sight (`second_search.py`).
 3. A failure that was never minimized joins the results that explain it, once there are two (one,
-   for a crash with a stack). If they are of different bugs it stays unsorted, unless nine in ten of
-   twenty or more agree. If its trace is minimized after all, it goes with that result.
+   for a crash with a stack). If they are of different bugs it stays unsorted. If its trace is
+   minimized after all, it goes with that result.
 4. A failure that has been split off stays in the pile that was made for it (`splits.py`).
 
 The answer depends on the jobs' records and on the log of users' decisions, each in the order in
@@ -39,7 +39,6 @@ from winnow.trace.targets.build import Build
 
 _STATE_ORDER = get_args(BugState)
 _MOST_ROADS = 8
-_MANY_RESULTS, _NEARLY_ALL = 20, 0.9
 # So many of the failures before a new one are searched for one that is like it.
 _LOOKED_BACK = 50
 
@@ -196,9 +195,8 @@ class Sorter:
 
     def runs_since(self, since_unix_s: float) -> int:
         """Counts the failing runs of that time. One that has had several searches counts once."""
-        recent = (
-            it for it in self._members.values() if it.failure.submitted_unix_s >= since_unix_s
-        )
+        runs = (it for it in self._members.values() if it.failure.count)
+        recent = (it for it in runs if it.failure.submitted_unix_s >= since_unix_s)
         return sum({it.trace or it.failure.job: it.failure.count for it in recent}.values())
 
     def resolve(self, bug: str) -> str:
@@ -330,14 +328,9 @@ class Sorter:
         return self._common_pile(jobs) if self._explanations.are_enough(jobs) else None
 
     def _common_pile(self, jobs: Iterable[str]) -> str | None:
-        """The pile of the bug that all these jobs' failures belong to, or nearly all of many.
-
-        One rare look-alike has its own entry, and must not turn a whole flood unsorted.
-        """
+        """The pile of the bug that all these jobs' failures belong to, if there is one."""
         piles = [self._pile_of.get(job) or self._members[job].own_pile for job in jobs]
-        ((bug, count),) = Counter(map(self.resolve, piles)).most_common(1)
-        needed = len(piles) * (_NEARLY_ALL if len(piles) >= _MANY_RESULTS else 1)
-        return min(it for it in piles if self.resolve(it) == bug) if count >= needed else None
+        return min(piles) if len({*map(self.resolve, piles)}) == 1 else None
 
     def _move(self, job: str, pile: str) -> None:
         was_in = self._pile_of.get(job)
@@ -501,6 +494,7 @@ def _member_of(job: Job) -> _Member:
         is_by_skipping=job.is_by_skipping,
         freeze=job.freeze,
         repeat=job.repeat,
+        count=int(job.rules_out is None),
         is_second_search=job.rules_out is not None,
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
