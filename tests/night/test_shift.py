@@ -96,3 +96,12 @@ def test_a_replica_that_cannot_start_again_in_mid_run_has_not_failed_at_the_star
     shift = Shift(TRUSTING, generate("ring:4"), 10**6, 0, Knowledge())
     assert list(shift.work(1, tmp_path / "run")) == [None]
     assert (shift.counts.unfinished, shift.latest.outcome.is_at_start) == (1, False)
+
+
+def test_a_shift_that_is_carried_on_begins_with_the_seed_of_its_next_run(tmp_path: Path) -> None:
+    def seeds(runs_made: int, count: int) -> list[int | None]:
+        shift, trace = Shift(TRUSTING, generate("ring:4"), 50, 3600, Knowledge()), tmp_path / "run"
+        runs = islice(shift.work(1, trace, runs_made), count)
+        return [parse_trace(trace.read_bytes()).header.seed for _ in runs]
+
+    assert seeds(0, 2)[1:] == seeds(1, 1)

@@ -133,6 +133,15 @@ class NightTerms(Struct, frozen=True):
 Span = tuple[float, float]  # from one time of the farm's clock to another
 
 
+class LostRun(Struct, frozen=True, array_like=True):
+    """A run of a night's shift that may have failed just as its worker was lost."""
+
+    topology: str
+    seed: int  # of its shift
+    number: int  # in that shift
+    seconds: float  # for which it may have gone on
+
+
 class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     """What the workers that a night leases at one coordinator have done, or a sum of that."""
 
@@ -147,6 +156,9 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     shifts: int = 0  # that are under way
     is_closed: bool = False  # it has no shift, and will say so before it begins another
     is_lost: bool = False  # it was closed because its coordinator had gone
+    owed: tuple[LostRun, ...] = ()  # the lost runs that have yet to be made again
+    made_again: int = 0  # how many have been
+    taken_over: tuple[LostRun, ...] = ()  # those of them that another account has as `owed`
 
 
 class Night(Struct, frozen=True, kw_only=True):

@@ -259,6 +259,7 @@ class Fuzz(_Tagged, frozen=True):
     usual_limits: JobLimits | None = None  # a run that passes lower ones is lost
     keeps_failed_start: bool = False  # a lost start may end the job, so its trace is wanted too
     must_prove_start: bool = False  # the build did not start elsewhere, and may seldom do so
+    runs_made: int = 0  # of this shift, by earlier workers. It goes on with the next run's seed
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz

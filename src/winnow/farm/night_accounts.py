@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from winnow.farm.blame import joined
-from winnow.farm.jobs import Job, LeaseAccount, Span
+from winnow.farm.jobs import Job, LeaseAccount, Night, Span
 from winnow.farm.messages import complaint_in
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
@@ -40,6 +40,7 @@ def account_of(job: Job) -> LeaseAccount:
 
 def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
     outcomes, setbacks = OutcomeTally(), Counter[str]()
+    taken_over = dict.fromkeys(run for each in accounts for run in each.taken_over)
     for each in accounts:
         outcomes.absorb(each.outcomes)
         setbacks.update(each.setbacks)
@@ -53,7 +54,14 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
         setbacks=dict(setbacks.most_common(MOST_EXAMPLES)),
         faults=tuple(trace for each in accounts for trace in each.faults)[:MOST_EXAMPLES],
         shifts=sum(each.shifts for each in accounts),
+        owed=tuple(run for each in accounts for run in each.owed if run not in taken_over),
+        made_again=sum(each.made_again for each in accounts),
+        taken_over=tuple(taken_over),
     )
+
+
+def account_of_leases(night: Night | None) -> LeaseAccount:
+    return summed([*night.leases.values()] if night else [])
 
 
 def cut_off(account: LeaseAccount, why: RunOutcome) -> LeaseAccount:

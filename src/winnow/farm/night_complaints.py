@@ -1,14 +1,16 @@
 """Finds the gaps in a night's evidence. No I/O.
 
 A lack of bugs is good news only if the work that was asked for was done, and could have failed. One
-run that ended unknown is a gap, since it may be the only sign of a bug. Lost runs say nothing about
-the build, and a large farm always has some, so they matter only if they are many.
+run that ended unknown is a gap, since it may be the only sign of a bug. So is one that was lost with
+its worker, until it has been made again. Other lost runs say nothing about the build, and a large
+farm always has some, so they matter only if they are many.
 """
 
 from collections.abc import Collection, Iterator
 
 from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Night
+from winnow.farm.night_accounts import account_of_leases
 from winnow.night.coverage import TopologyShare
 from winnow.trace.outcome import Reason
 from winnow.trace.words import counted
@@ -23,6 +25,10 @@ def allowed_lost_share(report: NightReport) -> float:
     """A night with a count of runs makes each lost one again, so it may lose any number."""
     night = report.job.night
     return 1.0 if night and night.most_campaigns else ALLOWED_LOST_SHARE
+
+
+def runs_lost_for_good(report: NightReport) -> int:
+    return max(report.outcomes.count("lost") - account_of_leases(report.job.night).made_again, 0)
 
 
 def findings_of(report: NightReport) -> list[str]:
@@ -74,8 +80,7 @@ def remarks_on(report: NightReport) -> list[str]:
     if report.lost_reports:
         lines.append(
             f"{counted(report.lost_reports, 'time')}, a worker's fuzzing was cut off before it had "
-            "finished a run. That run is counted as lost. If it had just failed, and its machine "
-            "never came back, its trace is lost too."
+            "finished a run. That run is counted as lost, and made again from its seed."
         )
     return lines
 
@@ -94,8 +99,10 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
             f"Most of the workers' time went unreported: judged runs cover only "
             f"{report.judged_s:,.0f} of the {report.spent_s:,.0f} s that they spent on fuzzing."
         )
+    if owed := len(account_of_leases(night).owed):
+        yield f"Lost with a worker, and not made again: {counted(owed, 'run')}."
     lost, total = report.outcomes.count("lost"), report.outcomes.total
-    if lost > ALLOWED_LOST_SHARE * total:
+    if runs_lost_for_good(report) > ALLOWED_LOST_SHARE * total:
         reasons = ((it, n) for it, n in report.outcomes.runs.items() if it.ending == "lost")
         why = ", ".join(f"{times:,} {reason}" for reason, times in reasons)
         yield f"{lost:,} of its {total:,} runs were lost ({why}), which is too many."

@@ -43,7 +43,7 @@ from winnow.farm.jobs import (
     job_id_for,
     night_id_for,
 )
-from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed
+from winnow.farm.night_accounts import COORDINATOR_LOST, account_of_leases, cut_off
 from winnow.farm.night_books import Draft, book_of, name_of_book
 from winnow.farm.night_report import report_on
 from winnow.farm.records.catalog import Catalog
@@ -392,6 +392,7 @@ class Nights:
             is_behind |= not (
                 are_packs_sorted and all(it.is_closed for it in night.leases.values())
             )
+            is_behind |= bool(account_of_leases(night).owed) and not night.is_futile
             # A futile night still waits for the shifts that are under way. The first to end may
             # all be those of one sick worker, and the night goes on if another does better.
             is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up
@@ -466,7 +467,7 @@ class Nights:
     def _lacks_failures(self, job: Job, book: Book) -> bool:
         """Whether workers have told of failures whose traces the farm has not taken."""
         assert job.night is not None
-        reported = summed([*job.night.leases.values()]).outcomes.runs.get(Reason.VIOLATION, 0)
+        reported = account_of_leases(job.night).outcomes.runs.get(Reason.VIOLATION, 0)
         counted = max(book.total.knowledge.failures, reported)
         return bool(job.night.unsaved) or counted > self._catalog.count_failures_in(job)
 

@@ -45,13 +45,16 @@ class Shift:
     is_over: bool = False
     latest: Summary = field(init=False)  # of the run that has just ended
 
-    def work(self, seed: int, trace: Path) -> Iterator[bytes | None]:
+    def work(self, seed: int, trace: Path, runs_made: int = 0) -> Iterator[bytes | None]:
         """Makes one fuzzing run after another until the time is up, writing each to the file
         `trace`. After each run it yields the trace's bytes if it failed, or else None.
 
-        It ends early if its first run cannot be judged even before the first input.
+        It ends early if its first run cannot be judged even before the first input. The seeds of
+        the first `runs_made` runs are passed over, so that it can carry on an interrupted shift.
         """
         chance, counts, began_s = random.Random(seed), self.counts, time.monotonic()
+        for _ in range(runs_made):
+            chance.getrandbits(48)
         while not self.is_over:
             run_seed = chance.getrandbits(48)
             fuzzer = Fuzzer(run_seed, self.topology, self.target, self.knowledge)

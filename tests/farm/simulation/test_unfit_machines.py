@@ -92,6 +92,27 @@ def test_a_build_is_not_blamed_for_an_unfit_machine_that_dies_while_it_is_retrie
     assert farm.run(story()) == ["reproduced"] * 5
 
 
+def test_a_failed_start_counts_though_its_first_retries_fail_for_the_farms_reasons(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    answers: list[Outcome] = [Failed("it did not start", "task")]
+    answers += [Failed("its log could not be saved", "worker")] * 4
+
+    def is_spoilt(machine: str) -> bool:
+        if machine != "a" or not answers:
+            return False
+        farm.spoilt = answers.pop(0)
+        return True
+
+    farm = _Farm(monkeypatch, "abcd", is_spoilt)
+
+    async def story() -> list[str]:
+        await farm.open()
+        return await farm.outcomes_of(await farm.replay(5))
+
+    assert sorted(farm.run(story())) == ["inconclusive"] + ["reproduced"] * 4
+
+
 def test_a_build_is_not_blamed_for_an_unfit_machine_while_a_fit_one_is_away(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -333,7 +333,8 @@ class Dispatcher:
             # A broken worker fails every task, so while sound ones exist, it takes the blame.
             is_excused = call.is_suspect and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_excused:
-                outcome = Failed(outcome.reason, "worker")
+                has_not_started = outcome.is_failed_start or assignment.is_replay
+                outcome = replace(outcome, blame="worker", is_failed_start=has_not_started)
             if held_job is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":
                     self._interrupt(held_job, assignment, now_s)

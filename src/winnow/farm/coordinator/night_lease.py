@@ -17,9 +17,10 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
+from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.job_runs.night_run import NightRun
 from winnow.farm.coordinator.tenure import insist
-from winnow.farm.jobs import Job, LeaseAccount, Span
+from winnow.farm.jobs import Job, LeaseAccount, LostRun, Night, Span
 from winnow.farm.night_accounts import COORDINATOR_LOST, cut_off, summed, without
 from winnow.farm.records.night_log import EndedShift, Worked
 from winnow.farm.tasks import start_watched
@@ -101,6 +102,7 @@ class NightLease:
             # If it asked for all workers, the coordinator that asked first would have to serve all.
             workers = farm.dispatcher.scheduler.workers / max(len(farm.present()), 1)
             run.night, run.slots = night, (math.ceil(_SLACK * workers) + 1) * is_fuzzing
+            run.take_over(self._runs_without_a_shift(night))
             self._take_what_has_ended(run)
         is_closed = not is_fuzzing and not (run and run.shifts)
         is_closed &= len(self._ended) <= _MOST_SHIFTS_IN_A_REPORT
@@ -111,6 +113,17 @@ class NightLease:
         is_pressing = len(self._ended) >= _MOST_SHIFTS_IN_A_REPORT or (run and run.has_bad_news)
         if is_due or is_pressing or is_closed != self._reported.is_closed:
             await self._report(is_closed=is_closed)
+
+    def _runs_without_a_shift(self, night: Night) -> tuple[LostRun, ...]:
+        """The owed runs that we have given up, and at the night's home those of lost leases."""
+        farm, present = self._farm, self._farm.present()
+        is_home = present and home_of(self._night_id, present) == farm.session
+        others = (it for session, it in night.leases.items() if session != farm.session)
+        debts = [
+            LeaseAccount(owed=it.owed if is_home and it.is_lost else (), taken_over=it.taken_over)
+            for it in others
+        ]
+        return summed([self._earlier, *debts]).owed
 
     def _adopt(self, job: Job) -> NightRun:
         assert job.night is not None

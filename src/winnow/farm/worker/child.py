@@ -190,9 +190,7 @@ class Child:
             request.is_one_run,
             book.workers,
         )
-        # A shift that was interrupted starts again, and should not repeat the runs that it made.
-        seed = campaign.seed if request.is_one_run else campaign.seed + (book.edition << 32)
-        for trace in shift.work(seed, self._file):
+        for trace in shift.work(campaign.seed, self._file, request.runs_made):
             is_wanted = trace is None and (request.is_one_run or not shift.latest.outcome.is_judged)
             yield ChildAnswer(
                 events=shift.latest.events,

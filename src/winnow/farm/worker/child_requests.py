@@ -103,6 +103,7 @@ class WorkShift(ChildRequest, frozen=True):
     book: bytes | None  # what the night has learned so far: a packed night.book.Book
     seconds: float
     is_one_run: bool
+    runs_made: int = 0  # of this shift, by other children
 
 
 class NextRun(ChildRequest, frozen=True):

@@ -166,10 +166,10 @@ class Fuzzing:
         work, campaign = self._work, self._work.campaign
         if work.book is None:
             return RunFuzzer(plan, campaign.seed, campaign.events)
-        # A further child must not repeat the runs of the one before.
-        campaign = replace(campaign, seed=campaign.seed + (len(self._counts) << 24))
         left_s = max(self._end_s - time.monotonic(), 0)
-        return WorkShift(plan, campaign, book, left_s, work.is_one_run)
+        return WorkShift(
+            plan, campaign, book, left_s, work.is_one_run, work.runs_made + len(self._runs)
+        )
 
     async def _take(self, ran: ChildAnswer, plan: CampaignPlan) -> None:
         self._counts[-1] = ran.lesson or self._counts[-1]

@@ -4,8 +4,12 @@ A shift is one worker's stretch of fuzzing. It follows a campaign's rules (campa
 that is lost goes to another worker, and one that blames the build goes to other machines. But it is
 no job, and lives only in this coordinator's memory. What must outlast the coordinator is in
 `account` and `ended`, which night_lease.py writes to the night's log.
+
+A worker that is lost just after its run has failed looks like one that was lost in a clean run. So
+that run is *owed* until the shift's next worker has made it again from its seed.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -15,8 +19,19 @@ from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun
 from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
-from winnow.farm.jobs import CAMPAIGNS, Campaign, Job, LeaseAccount
-from winnow.farm.messages import Audited, Fuzzed, Outcome, Place, Task, Work, complaint_in
+from winnow.farm.coordinator.job_runs.run_account import MOST_RUNS
+from winnow.farm.jobs import CAMPAIGNS, Campaign, Job, LeaseAccount, LostRun
+from winnow.farm.messages import (
+    CALL_EVERY_S,
+    Audited,
+    Fuzz,
+    Fuzzed,
+    Outcome,
+    Place,
+    Task,
+    Work,
+    complaint_in,
+)
 from winnow.farm.night_accounts import account_of, summed
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import EndedShift
@@ -32,6 +47,16 @@ class _Shift:
     started_unix_s: float
     task_began_s: float = 0.0
     account: LeaseAccount = field(default_factory=LeaseAccount)  # as of its latest news
+    runs_made: int = 0  # in its earlier tasks
+    reported: OutcomeTally = field(default_factory=OutcomeTally)  # of its present task
+    run_began_s: float = 0.0
+    owed: LostRun | None = None
+
+    @property
+    def next_run(self) -> int:
+        """The number of the first run whose outcome, or whose failing trace, the farm may lack."""
+        made = self.reported.total - len(self.reported.unsaved)
+        return self.runs_made + (made if 0 < made <= MOST_RUNS else 0)
 
 
 class NightRun(JobRun):
@@ -61,6 +86,9 @@ class NightRun(JobRun):
         self._at_work: dict[str, _Shift] = {}  # by the id of its task
         self._waiting: dict[_Shift, None] = {}  # those that have had a task, and need another
         self._begun = 0
+        self._owed: dict[LostRun, None] = {}  # those that its own workers have lost
+        self._taken_over: dict[LostRun, bool] = {}  # those of others, and whether they were made
+        self._made_again = 0
 
     @property
     def is_over(self) -> bool:
@@ -72,7 +100,21 @@ class NightRun(JobRun):
 
     def account(self) -> LeaseAccount:
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
-        return replace(summed([self._closed, *under_way]), shifts=self.shifts)
+        return replace(
+            summed([self._closed, *under_way]),
+            shifts=self.shifts,
+            owed=tuple(self._owed),
+            made_again=self._made_again,
+            taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
+        )
+
+    def take_over(self, owed: Iterable[LostRun]) -> None:
+        """Begins a shift for each of these runs, whose own shifts went with their coordinator."""
+        for lost in owed:
+            if lost not in self._taken_over:
+                shift = self._shift_on(lost.topology, lost.seed)
+                shift.runs_made, shift.owed = lost.number, lost
+                self._taken_over[lost], self._waiting[shift] = False, None
 
     def forget_saved_traces(
         self, unsaved_among: Callable[[Iterable[str]], tuple[str, ...]]
@@ -99,12 +141,13 @@ class NightRun(JobRun):
         return self._start(self._new_shift(), place) if self._free_slots else None
 
     def _new_shift(self) -> _Shift:
-        night, number = self.night, self._begun
+        in_turn = self.night.topologies_in_turn
+        return self._shift_on(in_turn[self._begun % len(in_turn)], self._first_seed + self._begun)
+
+    def _shift_on(self, topology: str, seed: int) -> _Shift:
+        campaign = Campaign(self.night.plans[topology], seed, self.night.events, topology)
+        job = replace(self.job, job=f"{self.job.job}-{self._begun}", campaign=campaign)
         self._begun += 1
-        topology = night.topologies_in_turn[number % len(night.topologies_in_turn)]
-        seed = self._first_seed + number
-        campaign = Campaign(night.plans[topology], seed, night.events, topology)
-        job = replace(self.job, job=f"{self.job.job}-{number}", campaign=campaign)
         run = CampaignRun(job, self._catalog, self._census, self._farm_time)
         run.tell_time(self._now_s)
         return _Shift(run, self._farm_time())
@@ -116,10 +159,27 @@ class NightRun(JobRun):
             return None
         self._at_work[task.id], shift.task_began_s = shift, self._now_s
         self.tasks, self.has_begun = len(self._at_work), True
+        shift.run_began_s = self._now_s
+        if isinstance(work := task.work, Fuzz):
+            more_s = max(shift.owed.seconds - work.seconds, 0) if shift.owed else 0
+            work = replace(work, runs_made=shift.runs_made, seconds=work.seconds + more_s)
+            task = replace(task, work=work, limit_s=task.limit_s + more_s)
         return replace(task, job=self.job.part_of or "")
+
+    def _note_runs(self, shift: _Shift, runs: OutcomeTally) -> None:
+        run_before, shift.reported = shift.next_run, runs
+        if shift.next_run > run_before:
+            shift.run_began_s = self._now_s
+        if shift.owed and runs.total > runs.count("lost"):
+            self._owed.pop(shift.owed, None)
+            if shift.owed in self._taken_over:
+                self._taken_over[shift.owed] = True
+            self._made_again += 1
+            shift.owed, self.has_shifts_news = None, True
 
     def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
         shift = self._at_work[task.id]
+        self._note_runs(shift, runs)
         if shift.run.take_report(task, runs, now_s):
             shift.account, self.has_shifts_news = account_of(self._record_of(shift)), True
             bad = {reason for reason in runs.runs if reason.ending in ("violated", "unknown")}
@@ -128,7 +188,13 @@ class NightRun(JobRun):
         return False
 
     def note_vanished(self, task: Task, reason: str) -> None:
-        self._at_work[task.id].run.note_vanished(task, reason)
+        shift, work = self._at_work[task.id], task.work
+        shift.run.note_vanished(task, reason)
+        if isinstance(work, Fuzz) and not shift.owed:
+            ran_s = min(self._now_s, shift.task_began_s + work.seconds) - shift.run_began_s
+            campaign, seconds = work.campaign, math.ceil(max(ran_s, 0) + CALL_EVERY_S)
+            shift.owed = LostRun(campaign.topology, campaign.seed, shift.next_run, seconds)
+            self._owed[shift.owed] = None
 
     def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
         self._at_work[task.id].run.note_hang(task, began_s, now_s)
@@ -138,6 +204,7 @@ class NightRun(JobRun):
             outcome = replace(outcome, is_undelivered=False)
         shift, self._now_s = self._at_work[task.id], now_s
         shift.task_began_s = began_s
+        self._note_runs(shift, outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally())
         shift.run.finish(task, outcome, began_s, now_s)
         self._take_back(task)
 
@@ -154,6 +221,7 @@ class NightRun(JobRun):
         shift = self._at_work.pop(task.id)
         self.tasks = len(self._at_work)
         shift.run.worker_s += self._now_s - shift.task_began_s
+        shift.runs_made, shift.reported = shift.next_run, OutcomeTally()
         if not shift.run.is_over:
             self._waiting[shift] = None
             shift.account, self.has_shifts_news = account_of(self._record_of(shift)), True

@@ -10,9 +10,10 @@ needs. To make it again elsewhere would let a build pass that fails once in ten 
 worker start the build as a control by itself, since every start of it must be in the job's log. So
 the answer is *held*, and that same worker is *retried*, in replays that never count:
 
-    each retry comes to nothing too, until the worker is a suspect (setbacks.py)   it is dropped
+    each retry fails in that way too, until the worker is a suspect (setbacks.py)  it is dropped
     the worker is lost, which might as well have happened during that replay       it is dropped
     a retry is judged, or a third machine fails too                                it counts
+    the farm spoils one retry after another, so that nothing excuses the build     it counts
 
 A pool counts as one machine. Once one such answer has counted, all do. Held answers are in the
 job's log, so that a change of coordinator cannot make them vanish.
@@ -51,6 +52,7 @@ REPLAY_LIMIT_S = 3600.0
 
 # A worker that has not come for its retry in this time is taken to be lost.
 RETRY_WITHIN_S = 120.0
+_MOST_SPOILT_RETRIES = 20
 
 _WHOLE = Subsequence(())
 
@@ -63,6 +65,13 @@ class _Held:
     since_s: float = math.inf  # when the latest replay of its worker ended
     answers: dict[int, Replayed] = field(default_factory=dict)  # by their numbers
     retries: int = 0
+    spoilt_retries: int = 0  # these say nothing of whether the build runs there
+
+
+def _is_spoilt_by_the_farm(outcome: Outcome) -> bool:
+    if isinstance(outcome, Replayed):
+        return outcome.attempt.outcome == "inconclusive" and not outcome.attempt.is_unknown
+    return isinstance(outcome, Failed) and outcome.blame != "task" and not outcome.is_failed_start
 
 
 class ReplayRun(LoggedRun):
@@ -144,7 +153,9 @@ class ReplayRun(LoggedRun):
         place = self._retries.get(task.work.number) if isinstance(task.work, Replay) else None
         lacked_a_file = isinstance(outcome, Failed) and outcome.blame == "blob"
         if place and place.machine in self._held and not lacked_a_file:
-            self._held[place.machine].retries += 1
+            held, is_spoilt = self._held[place.machine], _is_spoilt_by_the_farm(outcome)
+            held.retries += not is_spoilt
+            held.spoilt_retries += is_spoilt
         super().finish(task, outcome, began_s, now_s)
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
@@ -229,13 +240,15 @@ class ReplayRun(LoggedRun):
         if not self.is_over:
             self._forget_doubtful_answers()
         for held in list(self._held.values()):
-            held.since_s = min(held.since_s, now_s)
+            # While no worker is at work, as in an outage of the stores, this one is not missed.
+            held.since_s = min(held.since_s, now_s) if self._census.machines else now_s
+            keeps_failing = held.retries + len(held.answers) >= IN_A_ROW
             is_away = held.place in self._to_retry and now_s - held.since_s > RETRY_WITHIN_S
             if self._is_build_blamed or held.place in self._judging:
                 self._count(held)
-            elif self.health.is_suspect("replay", held.place):
+            elif keeps_failing and self.health.is_suspect("replay", held.place):
                 self._drop(held, "keeps failing")
-            elif held.retries > IN_A_ROW:
+            elif held.retries > IN_A_ROW or held.spoilt_retries > _MOST_SPOILT_RETRIES:
                 self._count(held)
             elif is_away:
                 self._drop(held, "was lost before it could be tested")

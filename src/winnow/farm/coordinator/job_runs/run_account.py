@@ -7,7 +7,7 @@ from winnow.trace.outcome import OutcomeTally
 # A coordinator's death loses at most so many seconds of each shift's clean runs.
 RECORD_EVERY_S = 60.0
 # No task makes so many runs. A worker that claims more could make the totals overflow.
-_MOST_RUNS = 10**5
+MOST_RUNS = 10**5
 
 
 class RunAccount:
@@ -31,7 +31,7 @@ class RunAccount:
         """Returns whether the job's record must be written. A run that may speak against the build
         is written at once, so that it outlasts this coordinator.
         """
-        if runs.total > _MOST_RUNS:
+        if runs.total > MOST_RUNS:
             return False
         if runs.judged > self._open.judged:
             self._open_s += now_s - self._run_began_s

@@ -1,0 +1,137 @@
+"""A run that is lost with its worker may have failed, so no night passes without it."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.standin import StandinPerformer
+from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
+from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
+from tests.farm.simulation.world import World
+from winnow.farm.jobs import JobVerdict
+from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.worker.node import Permit
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
+
+# ruff: noqa: F811
+
+RUN_S = 10
+SHORT = replace(REQUEST, seconds=200)
+
+
+class Runs:
+    """Each run is known by its shift's seed and its number in that shift."""
+
+    def __init__(self) -> None:
+        self.begun: Counter[tuple[int, int]] = Counter()
+        self.ended: Counter[tuple[int, int]] = Counter()
+        self.failing: tuple[int, int] | None = None  # the first time, its trace is never handed in
+
+
+@pytest.fixture
+def runs(monkeypatch: pytest.MonkeyPatch) -> Runs:
+    seen = Runs()
+
+    async def perform(self: StandinPerformer, task: Task, _permit: Permit) -> Outcome:
+        work, made = task.work, list[RunOutcome]()
+        assert isinstance(work, Fuzz)
+        while not made or len(made) * RUN_S < work.seconds:
+            run = work.campaign.seed, work.runs_made + len(made)
+            seen.begun[run] += 1
+            await asyncio.sleep(RUN_S)
+            if run == seen.failing and seen.begun[run] == 1:
+                self.runs_so_far = OutcomeTally.of([*made, RunOutcome(Reason.VIOLATION)], "a" * 64)
+                await asyncio.Event().wait()
+            seen.ended[run] += 1
+            made.append(CLEAN)
+            self.runs_so_far = OutcomeTally.of(made)
+        self.runs_so_far = None
+        return Fuzzed(0, outcomes=OutcomeTally.of(made))
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    return seen
+
+
+async def _verdict_on(world: World, night: str) -> JobVerdict:
+    verdict = (await _ended(world, night)).verdict
+    assert verdict is not None
+    return verdict
+
+
+@pytest.mark.parametrize("at_s", [35, 177], ids=["early", "as the fuzzing ends"])
+def test_a_lost_run_is_made_again_from_its_seed(world: World, runs: Runs, at_s: float) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(at_s)
+        world.workers[0].machine.is_dead = True
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.ended == Counter(runs.begun.keys())
+        assert runs.begun.total() == runs.ended.total() + 1
+
+    world.run(story())
+
+
+def test_a_night_does_not_pass_while_a_lost_run_has_not_been_made_again(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(175)
+        for worker in world.workers:
+            worker.machine.is_dead = True
+        verdict = await _verdict_on(world, night)
+        assert verdict.name == "unjudged" and "not made again" in verdict.complaints[0]
+
+    world.run(story())
+
+
+def test_a_lost_run_is_made_again_though_its_coordinator_dies_next(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(15)
+        (lost,) = runs.begun - runs.ended
+        world.workers[0].machine.is_dead = True
+        await asyncio.sleep(10)
+        world.coordinators.pop().machine.is_dead = True
+        await world.start(coordinators=2, workers=3)
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.ended[lost] == 1
+
+    world.run(story())
+
+
+def test_a_run_whose_failing_trace_went_with_its_machine_is_known_and_made_again(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        night, runs.failing = await _start(world, SHORT), (SHORT.seed, 1)
+        await asyncio.sleep(28)
+        world.workers[0].machine.is_dead = True
+        await world.start(coordinators=0, workers=2)
+        assert "The farm lacks 1 failing trace." in (await _verdict_on(world, night)).complaints
+        assert [runs.begun[SHORT.seed, number] for number in (0, 1)] == [1, 2]
+
+    world.run(story())
+
+
+def test_a_night_passes_on_machines_that_last_for_only_a_few_runs(world: World, runs: Runs) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        night = await _start(world, SHORT)
+        for _ in range(15):
+            await asyncio.sleep(11)
+            world.workers.pop(0).machine.is_dead = True
+            world.workers.append(world.new_worker())
+        verdict = await _verdict_on(world, night)
+        assert verdict.name == "passed", verdict
+        assert runs.begun.keys() == runs.ended.keys()
+
+    world.run(story())
