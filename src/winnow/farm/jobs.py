@@ -296,6 +296,7 @@ class Job(Struct, frozen=True, kw_only=True):
     blame: Accusers | None = None  # who has reported the runs in `outcomes` that blame the build
     team: str = DEFAULT_TEAM
     priority: Priority = "normal"
+    is_of_a_counted_run: bool = False  # it minimizes a trace that had been left unexamined
 
     def __post_init__(self) -> None:
         # No coordinator gave a verdict to a campaign that was cancelled, or of an earlier release.
@@ -339,6 +340,11 @@ class Job(Struct, frozen=True, kw_only=True):
         They come from the diagnosis that was made before minimizing, so many are mere chance.
         """
         return self.first_guess.traits if self.first_guess else frozenset()
+
+    @property
+    def is_second_search(self) -> bool:
+        """Whether another job, or a count of packed failures, stands for this job's run."""
+        return self.rules_out is not None or self.is_of_a_counted_run
 
     @property
     def needs_no_search(self) -> bool:

@@ -346,12 +346,12 @@ class Nights:
 
         It is 0 if no such job is under way.
         """
-        shares = []
+        shares, its_workers = [], max(workers, 1) / max(len(self.open), 1)
         for night_id in self.open:
             job, failures = self._catalog.get(night_id), self._open_in(night_id, "minimize")
             assert job is not None and job.night is not None
             length_s = max(job.night.until_unix_s - job.submitted_unix_s, 1)
-            searched = sum(self._searches_s[night_id].values()) / (length_s * max(workers, 1))
+            searched = sum(self._searches_s[night_id].values()) / (length_s * its_workers)
             elapsed = (self._storage.ledger.unix_s() - job.submitted_unix_s) / length_s
             has_new = any(each.lane == "front" for each in failures)
             shares.append(fuzzing_share(has_new, searched, elapsed, elapsed * length_s * workers))

@@ -111,3 +111,15 @@ def test_packed_failures_that_the_retention_has_deleted_are_left_open() -> None:
             _check(client)
         assert sorted(bug.failures for bug in client.bugs(0.0).bugs) == [2, 5]
         _check(client)
+
+
+@pytest.mark.parametrize("flooded", [5], indirect=True)
+@pytest.mark.parametrize("has_a_job", [False, True])
+def test_to_minimize_a_duplicate_after_all_adds_no_failure(
+    flooded: tuple[Client, list[str]], has_a_job: bool
+) -> None:
+    client, _ = flooded
+    trace = client.fetch(client.duplicates("one").traces[-1])
+    assert not has_a_job or client.unpack_duplicates("one", math.inf)
+    client.submit(trace)
+    assert sum(bug.failures for bug in client.bugs(0.0).bugs) == 2 + 5

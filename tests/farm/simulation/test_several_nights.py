@@ -9,9 +9,11 @@ import pytest
 from bench.farm.standin import TARGET, TOPOLOGY, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import World
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan
+from winnow.minimize.search import Limits
 
 
 def _workers_by_night(world: World) -> Counter[str | None]:
@@ -84,3 +86,20 @@ def test_coordinators_agree_on_which_duplicates_come_next_and_settle_them_all(se
         assert Counter(world.job(job).state for job in jobs)["duplicate"] > 150
 
     world.run(story())
+
+
+def test_searches_of_several_nights_have_no_larger_allowance_than_those_of_one() -> None:
+    """Each night's searches have had a fifth of its part of the ten workers' hour."""
+
+    async def story() -> float:
+        storage = MemoryStorage()
+        farm, now_unix_s = Coordinator("test", storage, 0.1, Limits()), storage.ledger.unix_s()
+        for key in "abcd":
+            request = NightRequest(TARGET, {"large": TOPOLOGY}, 3600, seed=1)
+            night = await farm.nights.start(request, key, "test", now_unix_s - 1800)
+            search = night.part(job=key, kind="minimize", group=key, lane="front", worker_s=1800)
+            await farm.catalog.create(search)
+        await farm.catalog.refresh()
+        return farm.nights.share_for_fuzzing(workers=10)
+
+    assert asyncio.run(story()) == 0.9

@@ -15,6 +15,7 @@ from winnow.farm.jobs import JobVerdict
 from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 
 # ruff: noqa: F811
@@ -68,7 +69,13 @@ class Story:
         before = self._bugs_in(target)
         self.project.check_fix(job, target)
         for failing, bug in self._bugs_in(target).items():
-            assert bug.state != "fixed" or before[failing].state in ("fixed", "unsorted"), failing
+            if before[failing].state not in ("fixed", "unsorted"):
+                self._check_any_fix(failing, bug)
+
+    def _check_any_fix(self, job: str, bug: Bug) -> None:
+        if bug.state == "fixed":
+            (fixed_by,) = (each for each in self.builds if build_of(each) == bug.fixed_build)
+            assert self.project.cause_of[job] not in fixed_by.command, f"{job} is wrongly closed"
 
     def _night(self, target: Target) -> None:
         project, before = self.project, self._bugs_in(target)
@@ -83,9 +90,11 @@ class Story:
             is_own = project.client.status(job).target == target.name
             # Of a fixed bug, a night replays only the results and what has joined it since.
             if is_own and earlier.state not in ("fixed", "unsorted"):
-                assert checked[job].state != "fixed", f"{job} is closed, and still fails"
+                self._check_any_fix(job, checked[job])
                 is_muted = earlier.muted or checked[job].muted or project.bug(job).muted
-                assert is_muted or not is_clean(verdict), f"{job} still fails"
+                assert is_muted or checked[job].state == "fixed" or not is_clean(verdict), (
+                    f"{job} still fails"
+                )
 
 
 def _check_the_list(project: Project, jobs: list[str]) -> None:

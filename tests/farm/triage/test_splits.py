@@ -82,6 +82,28 @@ def test_a_failure_that_joins_a_fixed_bug_is_replayed_in_the_next_night(project:
     assert project.bug(first).state == project.bug(old).state == "fixed"
 
 
+def test_a_fix_of_one_of_two_merged_bugs_does_not_take_the_other_from_its_id(
+    project: Project,
+) -> None:
+    one, other = (project.bug(project.fail(build("v1", "a1", "b1"), it)).bug for it in ("a1", "b1"))
+    project.client.merge(other, one)
+    assert project.night(build("v2", "b1")).alarms
+    assert project.bug(other).state != "fixed"
+    project.client.split(one, [])
+    assert project.bug(other).bug == other
+
+
+def test_undoing_a_merge_keeps_a_later_edit_that_equals_what_the_merge_brought(
+    project: Project,
+) -> None:
+    one, other = (project.fail(V1, cause) for cause in ("a1", "b1"))
+    project.client.edit(other, BugEdit(owner="alice"))
+    project.client.merge(other, one)
+    for owner in ("bob", "alice"):
+        project.client.edit(one, BugEdit(owner=owner))
+    assert project.client.split(one, []).owner == "alice"
+
+
 def test_a_run_that_is_searched_twice_counts_once() -> None:
     first = failure("a", "flap", doubt="It may be another bug")
     second = replace(first, job="again", doubt=None, shape="crash", rules_out=diagnosis())

@@ -162,8 +162,8 @@ class Dispatcher:
                 PRE_EMPT_AGAIN_S if is_stopping_others else max(patience_s, OVERDUE_S)
             ):
                 return
-            job = replace(job, group=_CHECKS, cores=1)
-        elif patience_s is not None:
+            job = replace(job, group=_CHECKS, cores=held_job.run.cores_for_a_check)
+        elif patience_s is not None and held_job.claim.cores == held_job.run.cores_for_a_check:
             return
         self._leave_claim(held_job)
         held_job.claim, held_job.interrupted_s = self._open_claim(job), None
@@ -302,7 +302,8 @@ class Dispatcher:
         is_waiting = bool(held_job.counted[0]) and not held_job.assignments
         held_job.served_s = held_job.served_s if is_waiting else now_s
         if claim.group != CAMPAIGNS:
-            claim.stands_still = now_s - held_job.served_s > OVERDUE_S
+            patience_s = 0 if claim.group == _CHECKS else OVERDUE_S  # which has waited already
+            claim.stands_still = now_s - held_job.served_s > patience_s
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
         health = held_job.run.health

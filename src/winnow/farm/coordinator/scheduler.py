@@ -316,6 +316,8 @@ class Scheduler:
             return []
         chosen = self._dispensable(lacking - self.idle)[: lacking - self.idle]
         chosen += self._most_ahead(urgent - self.idle - len(chosen))
+        if not chosen and any(claim.stands_still and claim.lacking for claim in short):
+            chosen = self._in_place_of_the_surplus()
         if chosen:
             self._pre_empted_s.update((claim.key, now_s) for claim in short)
         return [pick for pick in chosen if pick.claim.session == self.session]
@@ -345,6 +347,12 @@ class Scheduler:
         # Campaigns go first. They lose more work, but a user may be waiting for a search.
         ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
         return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
+
+    def _in_place_of_the_surplus(self) -> list[Pick]:
+        """One fuzzing task within its share, since those beyond theirs are on barred machines."""
+        fit = (claim for claim in self.campaigns if claim.running > claim.unfit)
+        ranked = sorted(fit, key=lambda claim: claim.key) if self.campaigns_surplus() > 0 else []
+        return [Pick(claim) for claim in ranked[:1]]
 
     def _most_ahead(self, count: int) -> list[Pick]:
         """Picks `count` running tasks to stop, from the jobs that are furthest above their

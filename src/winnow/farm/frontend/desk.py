@@ -7,7 +7,7 @@ must have checked with `Storage.require_writable` that the stores can take it.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
@@ -76,6 +76,7 @@ class KeyInUseError(BadInputError):
 class Frontend:
     def __init__(self, storage: store.Storage, catalog: Catalog) -> None:
         self.registry = TraceRegistry(storage, catalog)
+        self.is_in_a_pack: Callable[[Job], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
         self._storage = storage
         self._catalog = catalog
         self._farm_time = storage.ledger.unix_s
@@ -119,6 +120,10 @@ class Frontend:
             raise KeyInUseError(existing)
         if existing and job:
             _require_same(existing, job)
+        elif job:
+            of_its_trace = (it for it in self._catalog.jobs(trace=trace) if it.team == job.team)
+            was_left_out = any(it.needs_no_search and not it.is_open for it in of_its_trace)
+            job = replace(job, is_of_a_counted_run=was_left_out or await self.is_in_a_pack(job))
         with _nothing_changed():
             await self.registry.put(data)
         await self._register(data, cover, trace, by, commission.team)

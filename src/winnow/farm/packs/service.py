@@ -10,6 +10,7 @@ import asyncio
 import math
 import re
 from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -20,7 +21,7 @@ from winnow.farm.packs.counts import read_counts
 from winnow.farm.packs.file import traces_in
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import NightLog, PackSaved
-from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage
+from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, Storage, StoreError
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 
@@ -31,6 +32,7 @@ OTHERS = "others"
 
 _ID_DIGITS = 16
 _DELETE_AT_ONCE = 16
+_SKEW_S = 3600.0  # between the farm's clock and that of a worker, which dates its traces
 
 
 def packed_id(night: str, entry: int, trace: str) -> str:
@@ -50,6 +52,7 @@ class Packs:
         self._catalog = catalog
         self._frontend = frontend
         self._log_of = log_of
+        frontend.is_in_a_pack = self._has_trace_of
 
     def are_wanted_for(self, job_id: str) -> bool:
         """Whether workers should put this job's further failures into packs."""
@@ -60,12 +63,29 @@ class Packs:
     async def has(self, job_id: str, trace: str) -> bool:
         """Whether a pack of this job has the trace, which must then not count by itself too."""
         await self._catalog.refresh()
-        if not self.are_wanted_for(job_id):
-            return False
-        log = self._log_of(job_id)
+        return self.are_wanted_for(job_id) and await self._has_packed(job_id, trace)
+
+    async def _has_packed(self, night: str, trace: str) -> bool:
+        log = self._log_of(night)
         await log.refresh()
         await log.index()
         return log.is_known_to_have(trace)
+
+    async def _has_trace_of(self, job: Job) -> bool:
+        """Whether a night has packed the trace that a user submits. It only serves the counts, so
+        an error of the stores must not refuse that trace.
+        """
+        for night in self._catalog.nights():
+            if not (night.night and night.night.has_packs and night.build and job.build):
+                continue
+            is_alike = (night.team, night.build.digest) == (job.team, job.build.digest)
+            began_unix_s, ended_unix_s = night.submitted_unix_s, night.ended_unix_s or math.inf
+            at_unix_s = job.recorded_unix_s or began_unix_s
+            if is_alike and began_unix_s - _SKEW_S < at_unix_s < ended_unix_s + _SKEW_S:
+                with suppress(StoreError):
+                    if await self._has_packed(night.job, job.trace or ""):
+                        return True
+        return False
 
     async def trace(self, asked: str) -> bytes:
         """The bytes of the packed trace that has this id."""

@@ -149,9 +149,9 @@ class _Sorting:
         return jobs
 
     def _split_off(self, jobs: list[str], what: str) -> None:
-        client, key, build = self._client, f"leftovers {what} {jobs[0]}", build_of(self._fixed)
+        client, build = self._client, build_of(self._fixed)
         try:
-            made = client.split(self._bug, jobs, key, what == "road", is_news=True)
+            made = client.split(self._bug, jobs, with_roads=what == "road", is_news=True)
         except BadInputError as error:
             raise NotFixedError(
                 "still-there",
@@ -160,7 +160,7 @@ class _Sorting:
                 jobs,
             ) from error
         reason = f"it still fails, now that bug {self._bug} is fixed"
-        client.note_check(made.bug, FixCheck("still-there", build.label, reason, build.digest), key)
+        client.note_check(made.bug, FixCheck("still-there", build.label, reason, build.digest))
         self._handled.update(each.job for each in client.bug(made.bug).failures)
         self.told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
 
@@ -236,7 +236,7 @@ class _Sorting:
         parts = (jobs[at : at + MAX_SPLIT_JOBS] for at in range(0, len(jobs), MAX_SPLIT_JOBS))
         with suppress(BadInputError):
             if self._may_split:
-                made = (self._client.split(self._bug, it, f"untested {it[0]}") for it in parts)
+                made = (self._client.split(self._bug, it) for it in parts)
                 return " and ".join(each.bug for each in made)
         return ""
 

@@ -152,7 +152,8 @@ class Triage:
             split = self.sorter.split_of(digest(key), found.bug, whole, with_roads, is_news)
             if found.state != "unsorted" and not self.sorter.keeps_a_failure(split):
                 raise BadInputError(
-                    f"bug {bug} would have no failure of its own (leave it one that was minimized)"
+                    f"bug {bug}, or one that was merged into it, would have no failure of its own "
+                    "(leave it one that was minimized, or undo the merge)"
                 )
             return split
 

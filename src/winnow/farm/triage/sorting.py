@@ -272,18 +272,24 @@ class Sorter:
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
     def keeps_a_failure(self, split: records.Split) -> bool:
-        """Whether a failure is sure to stay in the own pile of the bug that is split.
+        """Whether a failure is sure to stay in the bug that is split, and in each bug that was
+        merged into it. Otherwise that bug's id, notes and ticket would be left with nothing.
 
-        A duplicate is not, since it follows the results that explain it.
+        A duplicate is not sure to, since it follows the results that explain it.
         """
-        return any(
-            job in self._splits.of_jobs
-            or (
-                self._members[job].failure.state != "duplicate"
-                and self._members[job].road not in split.roads
+
+        def keeps_one(
+            pile: str, jobs: Iterable[str], roads: Collection[records.RoadInPile]
+        ) -> bool:
+            left = (self._members[job] for job in self._piles.get(pile, set()).difference(jobs))
+            return any(
+                each.failure.job in self._splits.of_jobs
+                or (each.failure.state != "duplicate" and each.road not in roads)
+                for each in left
             )
-            for job in self._piles.get(split.out_of, set()) - set(split.jobs)
-        )
+
+        merged = (it for it in self._summary(split.out_of).bug.merged if keeps_one(it, (), ()))
+        return all(keeps_one(pile, split.jobs, split.roads) for pile in (split.out_of, *merged))
 
     def news(self) -> list[News]:
         """The announcements that the webhook has yet to be sent: bugs that are new, fixed or back.
@@ -494,8 +500,8 @@ def _member_of(job: Job) -> _Member:
         is_by_skipping=job.is_by_skipping,
         freeze=job.freeze,
         repeat=job.repeat,
-        count=int(job.rules_out is None),
-        is_second_search=job.rules_out is not None,
+        count=int(not job.is_second_search),
+        is_second_search=job.is_second_search,
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""

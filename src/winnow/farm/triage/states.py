@@ -134,8 +134,10 @@ class BugStates:
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
-                changes = asdict(edit).items()
-                self._notes[bug].edits |= {name: text for name, text in changes if text is not None}
+                for name, text in asdict(edit).items():
+                    if text is not None:
+                        self._notes[bug].edits[name] = text
+                        self._notes[bug].merged_edits.pop(name, None)
             case records.Bisected(bug, suspects):
                 self._notes[bug].brought_in = suspects
             case records.Stored(stored, is_nights):

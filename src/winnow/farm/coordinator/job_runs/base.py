@@ -270,6 +270,10 @@ class JobRun(ABC):
         """How long a campaign lets the check of its run wait. None if no such check is waiting."""
         return None
 
+    @property
+    def cores_for_a_check(self) -> int:
+        return 1
+
     def needs_just(self, place: Place) -> bool:
         """Whether the job has a task that no other worker may do."""
         return False

@@ -131,8 +131,18 @@ class CampaignRun(JobRun):
 
     @property
     def patience_for_a_check_s(self) -> float | None:
-        """Other runs like this one end within the time that it took, so none of them is stopped."""
-        return self._took_s if self._audits.waiting else None
+        """Other runs like this one end within the time that it took, so none of them is stopped.
+
+        Other machines must also check a report that the build does not start or is at fault.
+        """
+        if self._audits.waiting:
+            return self._took_s
+        is_accused = self._accusers or self.health.strikes
+        return 0.0 if is_accused and not self.is_over else None
+
+    @property
+    def cores_for_a_check(self) -> int:
+        return 1 if self._audits.waiting else self.job.cores
 
     def _wants(self) -> tuple[int, int]:
         is_busy = self.tasks or self._undelivered or self._unconfirmed
