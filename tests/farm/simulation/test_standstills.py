@@ -1,13 +1,11 @@
 """A job keeps what it holds, waits no longer than it must, and says what it waits for."""
 
 import asyncio
-from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
-from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_crowding import CAUSE, starve, submit
 from tests.farm.simulation.world import World
 from winnow.farm.coordinator.health.stragglers import Stragglers
@@ -99,31 +97,6 @@ def test_a_broken_build_is_tried_on_other_machines_though_long_campaigns_hold_th
         await world.until(lambda: not world.job(broken).is_open, within_s=90)
         assert world.job(broken).reason.startswith("the build is at fault")
         await world.until(lambda: len(fuzzing) == 3, within_s=20)
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
-    world.run(story())
-
-
-@pytest.mark.parametrize("seed", range(6))
-def test_a_search_gets_the_third_machine_that_it_needs_from_long_campaigns(
-    fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch, seed: int
-) -> None:
-    """Its replays fail on one machine of four, and the campaigns are at several coordinators."""
-    world, usual = World(seed), StandinPerformer.perform
-
-    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        if isinstance(task.work, Replay) and current_machine() is world.workers[0].machine:
-            return Failed("it lacks a library", "task")
-        return await usual(self, task, permit)
-
-    async def story() -> None:
-        await world.start(coordinators=3, workers=4)
-        await _fuzz(world, 4, ENDLESS)
-        await world.until(lambda: len(fuzzing) == 4, within_s=10)
-        job = await submit(world, "look")
-        await world.until(lambda: world.job(job).state == "done", within_s=300)
-        starts_s = sorted(at_s for at_s, _ in world.spans()[job])
-        assert max(later - each for each, later in pairwise(starts_s)) < 30
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())

@@ -51,6 +51,12 @@ class Claim(Struct, array_like=True, gc=False):
     cores: int = 1  # that each task asks for. A task counts as that many in all the above
     team: str = DEFAULT_TEAM
     priority: Priority = "normal"
+    is_starved: bool = False  # it has a campaign that any worker could serve, and none has for long
+
+    @property
+    def line(self) -> tuple[str, ...]:
+        """What one night's claims at all coordinators have in common."""
+        return self.team, self.priority, self.night
 
     def waits_for(self, place: Place | None) -> bool:
         return self.waiting > 0 and not (place and self.barred and place.is_among(self.barred))
@@ -87,9 +93,11 @@ class Claim(Struct, array_like=True, gc=False):
         """How many more workers the job must have, even if other tasks are stopped for them.
 
         One that is due less than a worker waits its turn, unless it stands still: a campaign can
-        hold a worker for hours.
+        hold a worker for hours. Fuzzing is due only whole runs, or two that each need several
+        cores would stop each other in turn.
         """
         due = math.ceil(self.share) if self.stands_still else math.floor(self.share)
+        due -= due % self.cores if self.group == CAMPAIGNS else 0
         return min(self.waiting, max(due - self.running, self.urgent))
 
     def count_running(self, speculative: bool, change: int) -> None:

@@ -247,6 +247,8 @@ class Dispatcher:
             if now_s - at_s < FORGIVE_WITHIN_S
         }
         self._plan_the_late(now_s)
+        for claim in self.scheduler.own.values():
+            claim.is_starved = False
         for held_job in self._held_jobs.values():
             # The median, since a job that kills its workers always has one that has just begun.
             heard_s = [each.worker.heard_s for each in held_job.assignments.values()] or [now_s]
@@ -304,6 +306,8 @@ class Dispatcher:
         if claim.group != CAMPAIGNS:
             patience_s = 0 if claim.group == _CHECKS else OVERDUE_S  # which has waited already
             claim.stands_still = now_s - held_job.served_s > patience_s
+        elif now_s - held_job.served_s > OVERDUE_S and not held_job.barred:
+            claim.is_starved = not claim.running and claim.owed_s > 0
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
         health = held_job.run.health

@@ -151,7 +151,7 @@ class _Stops:
 
     def for_open_jobs(self) -> None:
         scheduler = self._scheduler
-        if not any(claim.is_open and claim.waiting and claim.lacking for claim in scheduler.claims):
+        if not any(it.is_open and (it.lacking or it.is_starved) for it in scheduler.claims):
             return
         barred, tasks = scheduler.barred_by_all(), defaultdict(list)
         for claim in scheduler.own.values():

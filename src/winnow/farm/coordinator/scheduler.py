@@ -237,12 +237,7 @@ class Scheduler:
         """A night that has about as much to do here keeps its worker here, with its machine."""
         if claim.group == CAMPAIGNS and claim.session != self.session:
             for own in self.campaigns:
-                is_same = (own.session, own.team, own.priority, own.night) == (
-                    self.session,
-                    claim.team,
-                    claim.priority,
-                    claim.night,
-                )
+                is_same = own.session == self.session and own.line == claim.line
                 if is_same and own.waits_for(place) and 2 * own.waiting >= claim.waiting:
                     return own
         return claim
@@ -313,10 +308,11 @@ class Scheduler:
         urgent = sum(min(claim.urgent, claim.waiting) for claim in short)
         lacking = sum(claim.lacking for claim in short)
         if lacking <= self.idle:
-            return []
+            chosen = self._for_a_starved_campaign(now_s)
+            return [pick for pick in chosen if pick.claim.session == self.session]
         chosen = self._dispensable(lacking - self.idle)[: lacking - self.idle]
         chosen += self._most_ahead(urgent - self.idle - len(chosen))
-        if not chosen and any(claim.stands_still and claim.lacking for claim in short):
+        if not chosen and any(it.stands_still and it.lacking and it.owed_s > 0 for it in short):
             chosen = self._in_place_of_the_surplus()
         if chosen:
             self._pre_empted_s.update((claim.key, now_s) for claim in short)
@@ -348,11 +344,38 @@ class Scheduler:
         ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
         return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
 
+    def _for_a_starved_campaign(self, now_s: float) -> list[Pick]:
+        """One task of a night that is beyond its share, for one that is due less than a worker.
+
+        That night must keep another task, or be due still less, so that it cannot take this back.
+        """
+        if not any(claim.is_starved for claim in self.campaigns):
+            return []
+        running, share = Counter[tuple[str, ...]](), defaultdict[tuple[str, ...], float](float)
+        for claim in self.campaigns:
+            running[claim.line] += claim.running
+            share[claim.line] += round(claim.share, 6)
+        by_key = sorted(self.campaigns, key=lambda claim: claim.key)
+        for starved in (it for it in by_key if it.is_starved and not running[it.line]):
+            if starved.key in self._pre_empted_s or self.campaigns_surplus() <= -starved.cores:
+                continue  # workers are coming free for it
+            for claim in sorted(by_key, key=lambda it: share[it.line] - running[it.line]):
+                has, due = running[claim.line], share[claim.line]
+                may_yield = has > due and (has > claim.cores or due < share[starved.line])
+                if may_yield and claim.running > claim.unfit:
+                    self._pre_empted_s[starved.key] = now_s
+                    return [Pick(claim)]
+        return []
+
     def _in_place_of_the_surplus(self) -> list[Pick]:
-        """One fuzzing task within its share, since those beyond theirs are on barred machines."""
-        fit = (claim for claim in self.campaigns if claim.running > claim.unfit)
-        ranked = sorted(fit, key=lambda claim: claim.key) if self.campaigns_surplus() > 0 else []
-        return [Pick(claim) for claim in ranked[:1]]
+        """One fuzzing task for a job that stands still, though none is plainly beyond its share:
+        fuzzing has only a fraction of a worker too much, or has it on a barred machine.
+        """
+        beyond = {claim.key: round(claim.running - claim.share, 6) for claim in self.campaigns}
+        fit = [claim for claim in self.campaigns if claim.running > claim.unfit]
+        if not fit or round(sum(beyond.values()), 3) <= 0:
+            return []
+        return [Pick(max(fit, key=lambda claim: (beyond[claim.key], claim.key)))]
 
     def _most_ahead(self, count: int) -> list[Pick]:
         """Picks `count` running tasks to stop, from the jobs that are furthest above their

@@ -53,7 +53,8 @@ class Urgency:
         # or they would take nearly all workers from those that have had no replay since the loss.
         is_any_overdue = any(each.overdue_s and each.waiting for each in self._scheduler.claims)
         for claim in self._scheduler.own.values():
-            is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
+            is_due_a_task = claim.share >= (claim.cores if claim.group == CAMPAIGNS else 1)
+            is_starving = is_due_a_task and claim.owed_s > STARVING_S * claim.share
             if is_starving and claim.waiting and not (claim.running or is_any_overdue):
                 claim.urgent = max(claim.urgent, 1)
             if claim.group != CAMPAIGNS and held_jobs[claim.key].is_urgent:
