@@ -8,9 +8,10 @@ So such runs are findings only once three machines have reported one, as many as
 takes. Until then they are unknown: they keep a campaign or a night from passing, and blame nobody.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.trace.outcome import LONGEST_EXAMPLE, OutcomeTally, Reason, RunOutcome
 
@@ -20,17 +21,23 @@ class Accusers(Struct, frozen=True):
 
     machines: tuple[str, ...]
     needed: int  # fewer than three only on a small farm whose operator trusts one machine
+    revoked: tuple[str, ...] = ()  # those of them whose word no longer counts
 
     @property
     def stands(self) -> bool:
-        return len(self.machines) >= self.needed
+        return len({*self.machines} - {*self.revoked}) >= self.needed
+
+    def but_for(self, revoked: Container[str]) -> "Accusers":
+        return replace(self, revoked=tuple(it for it in self.machines if it in revoked))
 
 
 def joined(blames: Iterable[Accusers | None]) -> Accusers | None:
     """What several reports on one build add up to."""
     given = [each for each in blames if each]
     machines = {machine for each in given for machine in each.machines}
-    return Accusers(tuple(sorted(machines)), max(it.needed for it in given)) if given else None
+    revoked = {machine for each in given for machine in each.revoked}
+    needed = max((each.needed for each in given), default=0)
+    return Accusers(tuple(sorted(machines)), needed, tuple(sorted(revoked))) if given else None
 
 
 def weighed(runs: OutcomeTally, blame: Accusers | None) -> OutcomeTally:

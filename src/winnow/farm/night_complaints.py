@@ -1,9 +1,9 @@
 """Finds the gaps in a night's evidence. No I/O.
 
 A lack of bugs is good news only if the work that was asked for was done, and could have failed. One
-run that ended unknown is a gap, since it may be the only sign of a bug. So is one that was lost with
-its worker, until it has been made again. Other lost runs say nothing about the build, and a large
-farm always has some, so they matter only if they are many.
+run that ended unknown is a gap, since it may be the only sign of a bug. So is one that was lost
+with its worker, until it has been made again. Other lost runs say nothing about the build, and a
+large farm always has some, so they matter only if they are many.
 """
 
 from collections.abc import Collection, Iterator

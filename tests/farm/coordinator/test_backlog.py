@@ -1,6 +1,5 @@
 from typing import Any
 
-import pytest
 from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
@@ -52,10 +51,9 @@ def test_such_results_do_not_count_as_searches_in_vain() -> None:
     assert _in_front(*done, found("next")) == ["next"]
 
 
-@pytest.mark.xfail(strict=True, reason="only a sample is searched, and the others stay unsorted")
 def test_a_failure_is_searched_though_three_like_it_were_searched_in_vain() -> None:
     in_vain = [found(job, state="not-certified", tenure=1, lane="front") for job in "abc"]
-    assert _sorted(*in_vain, found("next"))[1] == []
+    assert _sorted(*in_vain, found("next")) == (["next"], [])
 
 
 def test_look_alikes_wait_for_the_first_search_unless_that_takes_long() -> None:
@@ -159,7 +157,8 @@ def test_look_alikes_that_cannot_be_certified_stop_taking_the_front_and_say_why_
     ]
     late = found("late")
     assert _in_front(*in_vain[1:], late) == ["late"] and _in_front(*in_vain, late) == []
-    assert _sorted(*in_vain, late, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["late"])
+    assert _sorted(*in_vain, late, now_s=WAIT_FOR_SAMPLE_S + 1) == (["late"], [])
+    assert _sorted(*in_vain, replace(late, set_aside="it took too long")) == ([], ["late"])
     ended = late.left_out(None, 0)
     assert ended.state == "not-certified" and "never examined" in ended.reason
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from bench.farm.standin import StandinPerformer
 from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
+from tests.farm.simulation.test_one_machine import EVIL
 from tests.farm.simulation.world import World
 from winnow.farm.jobs import JobVerdict
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
@@ -133,5 +134,20 @@ def test_a_night_passes_on_machines_that_last_for_only_a_few_runs(world: World, 
         verdict = await _verdict_on(world, night)
         assert verdict.name == "passed", verdict
         assert runs.begun.keys() == runs.ended.keys()
+
+    world.run(story())
+
+
+def test_a_night_does_not_pass_on_the_word_of_a_machine_that_was_revoked_meanwhile(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        world.workers += map(world.new_worker, (EVIL, "honest"))
+        await world.start(coordinators=1, workers=0)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(150)
+        await world.ask(lambda each: each.roster.revoke(EVIL))
+        verdict = await _verdict_on(world, night)
+        assert verdict.name == "unjudged" and "too many" in verdict.complaints[0]
 
     world.run(story())

@@ -9,14 +9,15 @@ from bench.farm.standin import StandinPerformer
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_one_machine import EVIL
 from tests.farm.simulation.test_replays import TRACE
+from tests.farm.simulation.test_standstills import _fuzz
 from tests.farm.simulation.world import World
 from winnow.farm.jobs import Job
 from winnow.farm.machines.pools import name_in_pool
-from winnow.farm.messages import Failed, Outcome, Replay, Replayed, Task
+from winnow.farm.messages import Failed, Fuzzed, Outcome, Replay, Replayed, Task
 from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
-from winnow.trace.outcome import Reason
+from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
 
 def _pool(size: int) -> list[str]:
@@ -165,3 +166,44 @@ def test_a_job_of_replays_forgets_the_answers_of_a_revoked_machine(
         assert [row.machine for row in rows if row.voided] == [EVIL, EVIL]
 
     farm.run(story())
+
+
+def test_a_campaign_makes_the_unchecked_run_of_a_revoked_machine_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    farm = _Farm(monkeypatch, [EVIL, *"bc"], lambda _: False)
+
+    async def story() -> None:
+        await farm.open(machines=1)
+        (job,) = await _fuzz(farm, runs=1, events=10)
+        await asyncio.sleep(2 * farm.campaign_s)
+        await farm.ask(lambda each: each.roster.revoke(EVIL))
+        farm.workers += map(farm.new_worker, "bc")
+        await farm.until(lambda: farm.job(job).state == "done", within_s=100)
+        assert farm.job(job).worker_s >= 2 * farm.campaign_s
+
+    farm.run(story())
+
+
+def test_a_revoked_machine_is_not_one_of_the_three_that_blame_a_build(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    farm = _Farm(monkeypatch, [EVIL, *"bc"], lambda _: False)
+
+    async def perform(*_: object) -> Outcome:
+        await asyncio.sleep(10)
+        return Fuzzed(0, outcomes=OutcomeTally.of([RunOutcome(Reason.BUILD_AT_FAULT, "it hung")]))
+
+    async def story() -> Job:
+        await farm.open(machines=1)
+        (job,) = await _fuzz(farm, runs=1, events=10)
+        await asyncio.sleep(2)
+        farm.workers += map(farm.new_worker, "bc")
+        await asyncio.sleep(13)
+        await farm.ask(lambda each: each.roster.revoke(EVIL))
+        await farm.until(lambda: not farm.job(job).is_open, within_s=100)
+        return farm.job(job)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    verdict = farm.run(story()).verdict
+    assert verdict and verdict.name == "unjudged"

@@ -15,6 +15,7 @@ from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import BugEdit, Split
 from winnow.fixes.reports import FixReport
+from winnow.trace.errors import BadInputError
 
 # ruff: noqa: F811
 
@@ -102,6 +103,14 @@ def test_undoing_a_merge_keeps_a_later_edit_that_equals_what_the_merge_brought(
     for owner in ("bob", "alice"):
         project.client.edit(one, BugEdit(owner=owner))
     assert project.client.split(one, []).owner == "alice"
+
+
+def test_a_note_is_refused_for_a_failure_that_will_leave_its_unsorted_entry(
+    project: Project,
+) -> None:
+    project.save(failure("fresh", None))
+    with pytest.raises(BadInputError, match="have no result"):
+        project.client.edit("fresh", BugEdit(owner="bob"))
 
 
 def test_a_run_that_is_searched_twice_counts_once() -> None:

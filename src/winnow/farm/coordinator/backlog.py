@@ -35,7 +35,7 @@ from winnow.farm.packs.counts import PackedClass
 from winnow.farm.teams import within
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 
-# After so many searches of look-alikes with no result, further ones count as part of the sample.
+# After so many searches of look-alikes with no result, further ones take turns with the sample.
 TRIES_IN_FRONT = 3
 # Most searches end within this many replays. A longer one often has an awkward trace, and another
 # failure of the same bug may well be quicker.
@@ -113,6 +113,7 @@ class _Pile:
     searched_traits: Counter[Traits] = field(default_factory=Counter)
     results_s: dict[str, float] = field(default_factory=dict)  # the cost of each result, by job
     fruitless: set[str] = field(default_factory=set)  # searched in front, with no result so far
+    is_excused: bool = False  # a search has put one down to skipped time, or to a pause
 
     @property
     def tries_left(self) -> int:
@@ -209,6 +210,7 @@ class Backlog:
             guessed.fruitless.discard(job.job)
         if job.guessed_by and job.is_open:
             self._guessed[job.job] = pile
+        pile.is_excused |= job.is_by_skipping or job.freeze == "blamed"
         if job.was_searched:
             pile.note_search(job.job, traits)
             self._searched[job.group].add(job.job)
@@ -377,22 +379,32 @@ class Backlog:
             is_given_up = pile.tries_left <= 0 and key not in in_front
             fresh = {}
             for traits, alike in pile.waiting.items():
-                if not is_given_up and not self._explanations.of(key, traits):
+                is_new = not self._explanations.of(key, traits)
+                if is_new and not is_given_up:
                     continue
                 jobs = [job for job in alike.values() if job.needs_no_search]
                 is_fresh = jobs and now_unix_s - jobs[-1].submitted_unix_s < WAIT_FOR_SAMPLE_S
                 may_wait = is_fresh or (jobs and self._lacks_a_second_result(key, traits))
                 confirms = self._explanations.could_confirm(key, traits)
-                if unpacked := [job for job in jobs if job.unpacked_from and not job.set_aside]:
-                    # These were given jobs only to be searched.
-                    fresh[confirms, pile.unlikeness(traits)] = unpacked[0]
-                    jobs = [job for job in jobs if job not in unpacked]
+                # An unpacked failure was given its job only to be searched.
+                are_all_owed = is_new and not pile.is_excused
+                untried = (job for job in jobs if not job.set_aside)
+                owed = {job.job: job for job in untried if job.unpacked_from or are_all_owed}
+                if owed:
+                    fresh[confirms, pile.unlikeness(traits)] = next(reversed(owed.values()))
+                    jobs = [job for job in jobs if job.job not in owed]
                 elif may_wait and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
                     fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
                 left_out += jobs
             ranked += [fresh[max(fresh)]] if fresh else []
         ranked.sort(key=lambda job: len(self._piles[look_alikes_of(job)].searched))
-        return sorted(ranked, key=lambda job: bool(self.explanation_of(job))), left_out
+        return sorted(ranked, key=self._rank_as_a_sample), left_out
+
+    def _rank_as_a_sample(self, job: Job) -> int:
+        """Failures that no result explains go first until they have had their sample, then last."""
+        if self.explanation_of(job):
+            return 1
+        return 0 if self._piles[look_alikes_of(job)].is_due_for_a_sample(False) else 2
 
     def is_not_worth_more(self, job: Job) -> bool:
         """Whether to give up minimizing a failure that the fuzzer found, because it costs too much.

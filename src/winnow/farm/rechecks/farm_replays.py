@@ -238,7 +238,8 @@ class FarmReplays:
         rows, more_times = self._client.history(job.job).attempts, list(_TIMES_TO_CONFIRM)
 
         def voices(outcome: str) -> list[str]:
-            return [voice_of(row.machine or "") for row in rows if row.outcome == outcome]
+            believed = (row for row in rows if not row.voided)
+            return [voice_of(row.machine or "") for row in believed if row.outcome == outcome]
 
         while len(witnesses := set(voices("reproduced"))) == 1:
             present = (each for each in self._client.workers().workers if each.state == "present")

@@ -13,7 +13,7 @@ from copy import copy
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from winnow.diagnosis.record import digest
 from winnow.farm import ids
@@ -179,8 +179,10 @@ class Triage:
 
     async def edit(self, bug: str, edit: BugEdit, key: str, by: str) -> Bug:
         def decide() -> Decision:
-            # Unsorted failures cannot be muted, since that would silence new bugs among them too.
-            return records.Edited((self._sorted(bug) if edit.muted else self.bug(bug)).bug, edit)
+            # Unsorted failures leave their entry once they have results, and its notes would not
+            # follow them. To mute it would also silence new bugs.
+            has_text = any(astuple(edit))
+            return records.Edited((self._sorted(bug) if has_text else self.bug(bug)).bug, edit)
 
         await self._record(decide, f"edit {bug} {digest(repr(edit))} {key}", by)
         return self.bug(bug)

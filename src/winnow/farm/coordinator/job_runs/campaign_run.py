@@ -123,7 +123,8 @@ class CampaignRun(JobRun):
         needed, voices = MACHINES_TO_CERTIFY, {*map(voice_of, machines)}
         if self._census.trusts_one_machine:
             needed = min(needed, len(voices.union(map(voice_of, self._census.machines))))
-        self._blame = joined([self._blame, Accusers(tuple(voices), needed)])
+        blame = joined([self._blame, Accusers(tuple(voices), needed)])
+        self._blame = blame and blame.but_for(self._census.revoked)
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         shunned = self._audits.shunned | self.health.benched | self._accusers
@@ -253,7 +254,7 @@ class CampaignRun(JobRun):
     def _take_audit(self, checked: Unchecked, verdict: Audited) -> None:
         if verdict.objection:
             self._reject(verdict.objection)
-        else:
+        elif checked.maker.machine not in self._census.revoked:  # or else the run is made again
             assert isinstance(checked.answer[1], Fuzzed)
             self._account.closed.add(CLEAN)
             self._end_with(checked.answer[1])

@@ -10,6 +10,7 @@ that run is *owed* until the shift's next worker has made it again from its seed
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -35,7 +36,7 @@ from winnow.farm.messages import (
 from winnow.farm.night_accounts import account_of, summed
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import EndedShift
-from winnow.trace.outcome import OutcomeTally, Reason
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
 # A free worker is offered to so many of the shifts that have lost theirs, before it gets a new one.
 _OFFERED_TO = 16
@@ -50,6 +51,7 @@ class _Shift:
     runs_made: int = 0  # in its earlier tasks
     reported: OutcomeTally = field(default_factory=OutcomeTally)  # of its present task
     run_began_s: float = 0.0
+    machine: str = ""  # of its latest task
     owed: LostRun | None = None
 
     @property
@@ -89,6 +91,7 @@ class NightRun(JobRun):
         self._owed: dict[LostRun, None] = {}  # those that its own workers have lost
         self._taken_over: dict[LostRun, bool] = {}  # those of others, and whether they were made
         self._made_again = 0
+        self._clean_on: Counter[str] = Counter()  # runs, by machine
 
     @property
     def is_over(self) -> bool:
@@ -100,13 +103,23 @@ class NightRun(JobRun):
 
     def account(self) -> LeaseAccount:
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
+        account = summed([self._closed, *under_way])
+        self._void_runs_of_revoked_machines(account.outcomes)
         return replace(
-            summed([self._closed, *under_way]),
+            account,
+            blame=account.blame and account.blame.but_for(self._census.revoked),
             shifts=self.shifts,
             owed=tuple(self._owed),
             made_again=self._made_again,
             taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
         )
+
+    def _void_runs_of_revoked_machines(self, runs: OutcomeTally) -> None:
+        """Nobody has checked a shift's clean runs, so they rest on their machine's word alone."""
+        revoked = sum(n for it, n in self._clean_on.items() if it in self._census.revoked)
+        if voided := min(revoked, runs.count("clean")):
+            runs.runs[CLEAN.reason] -= voided
+            runs.add(RunOutcome(Reason.CANCELLED, "its machine was revoked"), voided)
 
     def take_over(self, owed: Iterable[LostRun]) -> None:
         """Begins a shift for each of these runs, whose own shifts went with their coordinator."""
@@ -159,7 +172,7 @@ class NightRun(JobRun):
             return None
         self._at_work[task.id], shift.task_began_s = shift, self._now_s
         self.tasks, self.has_begun = len(self._at_work), True
-        shift.run_began_s = self._now_s
+        shift.run_began_s, shift.machine = self._now_s, place.machine
         if isinstance(work := task.work, Fuzz):
             more_s = max(shift.owed.seconds - work.seconds, 0) if shift.owed else 0
             work = replace(work, runs_made=shift.runs_made, seconds=work.seconds + more_s)
@@ -167,6 +180,8 @@ class NightRun(JobRun):
         return replace(task, job=self.job.part_of or "")
 
     def _note_runs(self, shift: _Shift, runs: OutcomeTally) -> None:
+        more = runs.count("clean") - shift.reported.count("clean")
+        self._clean_on[shift.machine] += max(more, 0)
         run_before, shift.reported = shift.next_run, runs
         if shift.next_run > run_before:
             shift.run_began_s = self._now_s
