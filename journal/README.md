@@ -731,6 +731,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A restarted replica that was still loading was blamed](bugs/a-loading-replica-was-blamed.md)
 - [A restart during another fault hid a deadlock](bugs/a-restart-during-a-fault-hid-a-deadlock.md)
 - [A violation that the machine may have caused was blamed on the build](bugs/a-violation-in-doubt-was-blamed.md)
+- [A log that was compressed, copied or moved before it was read lost lines](bugs/a-compressed-log-was-not-read.md)
+- [A line that was written over the same text passed](bugs/a-line-over-its-like-passed.md)
 - [The timekeeper's own cost used up `grace`](bugs/the-timekeeper-used-up-grace.md)
 - [`winnow tickets` overwrote an edit that was made while it ran](bugs/tickets-overwrote-an-edit-made-while-it-ran.md)
 - [`winnow up` printed no `WINNOW_CA_FILE` for a farm with TLS](bugs/up-printed-no-authority.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Winnow went from the file that it had open to the one that now had the name.
 
-**Fix.** It first reads the unread files that are named like rotations of the log. If the open file has been deleted meanwhile, more may have been, and the run has no verdict. Files that are compressed or moved to another folder so soon are still missed. inotify would name them all, but a user has only 128 instances.
+**Fix.** It first reads the unread files that are named like rotations of the log. If the open file has been deleted meanwhile, more may have been, and the run has no verdict. Files that are compressed or moved to another folder so soon were still missed, [until later](a-compressed-log-was-not-read.md). inotify would name them all, but a user has only 128 instances.
 
 **Test.** `test_a_log_that_rotates_often_between_two_looks_is_read_whole_or_known_not_to_be`.
 

@@ -31,7 +31,7 @@ from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.full_disks import FullDisks
 from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
-from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.supervisor import Supervisor
@@ -86,7 +86,7 @@ class Deployment:
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
-        self.log_watch = LogWatch(target)
+        self.log_watch, self._watch_of_the_unsure = LogWatch(target), LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check.grace_s)
@@ -138,6 +138,7 @@ class Deployment:
             self.clock,
             self._note_lost_state,
             wiring,
+            self._note_unsure_output,
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))
@@ -180,14 +181,19 @@ class Deployment:
             if invariant.declared.state == name:
                 invariant.note(ProcessId(machine, process), groups)
 
-    def _note_lost_state(self, process: ProcessId, name: str) -> None:
+    def _note_lost_state(self, process: ProcessId, name: str, where: str) -> None:
         for invariant in self.state_invariants:
             if invariant.declared.state == name:
                 invariant.forget(process)  # what it said before may no longer be true
-                self.why_blind = (
-                    f'replica {process.machine} may have logged the state "{name}" in a line of '
-                    "over 64 KiB, whose end is not searched (log it in shorter lines)"
-                )
+                who = f"replica {process.machine}"
+                self.why_blind = f'{who} may have logged the state "{name}" {where}'
+
+    def _note_unsure_output(self, process: ProcessId, line: str) -> None:
+        self._watch_of_the_unsure.saw(process, line)
+        if self._watch_of_the_unsure.has_seen_any:
+            self.why_blind = (
+                f"replica {process.machine} may have logged a violation {OVER_ITS_LIKE}"
+            )
 
     def _note_output(self, process: ProcessId, line: str) -> None:
         if self.target.states and is_cut(line):

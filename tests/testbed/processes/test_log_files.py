@@ -1,5 +1,6 @@
 import logging
 import os
+import subprocess
 import time
 from contextlib import closing
 from logging.handlers import RotatingFileHandler
@@ -184,3 +185,50 @@ def test_neither_an_old_rotated_file_nor_a_wipe_counts_against_a_log(tmp_path: P
             for each in tmp_path.glob("app.log*"):
                 each.unlink()
     assert ("".join(lines), log.has_lost_lines) == ("abcd", False)
+
+
+@pytest.mark.parametrize(
+    ("rotation", "read", "has_lost"),
+    [
+        ("mv app.log app.log.$N; gzip app.log.$N", "abcd", False),
+        ("mv app.log old/app-2026-01-0$N.log; gzip old/*.log", "abcd", False),
+        ("mv app.log old/app.log.$N", "abcd", False),
+        ("cp app.log app.log.$N; : > app.log", "abcd", False),
+        ("gzip < app.log > app.log.$N.gz; : > app.log", "abcd", False),
+        ("gzip < app.log > app.log.1.gz; rm app.log", "acd", True),
+        ("echo unreadable > app.log.$N.zst; rm app.log", "ad", True),
+    ],
+)
+def test_a_log_that_is_compressed_copied_or_moved_between_two_looks_is_read_or_known_not_to_be(
+    tmp_path: Path, rotation: str, read: str, has_lost: bool
+) -> None:
+    (tmp_path / "old").mkdir()
+    subprocess.run("echo stale | gzip > app.log.9.gz", shell=True, cwd=tmp_path, check=True)
+    path, lines = tmp_path / "app.log", list[str]()
+    with closing(LogFile(lambda: path, lines.append, lines.append)) as log:
+        log.pass_over()
+        path.write_text("a\n")
+        log.read()
+        script = f"for line in b c d; do N=$((N + 1)); {rotation}; echo $line >> app.log; done"
+        subprocess.run(f"N=0; {script}", shell=True, cwd=tmp_path, check=True)
+        log.read()
+        log.read(is_last=True)
+    assert ("".join(sorted(lines)), log.has_lost_lines) == (read, has_lost)
+
+
+@pytest.mark.parametrize(
+    ("script", "ending"),
+    [
+        ("echo FATAL | gzip > log.1.gz", "violated"),
+        ("echo FATAL 1<> log", "unknown"),
+        ("touch log", "clean"),
+    ],
+)
+def test_a_forbidden_line_in_a_compressed_file_or_over_its_like_does_not_pass(
+    tmp_path: Path, script: str, ending: str
+) -> None:
+    target = toy()
+    files, check = (*target.files, TargetFile("log", b"FATAL\n")), target.check
+    target = replace(target, logs=("log",), files=files, check=replace(check, never=("FATAL",)))
+    write = {"do": "run", "replica": 0, "command": ["sh", "-c", script]}
+    assert run(tmp_path, target, write).summary.outcome.ending == ending

@@ -172,7 +172,7 @@ class Referee:
         deployment = self._deployment
         are_logs_judged = self._readers_of_logs or deployment.state_invariants
         losses = (
-            f"a log of {member} was rotated away before it could be read (keep more of its files)"
+            f"a log of {member} was rotated away unread (keep more of its files, plain or as .gz)"
             for member in deployment.supervisor.members
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )

@@ -1,6 +1,7 @@
 """Remembers what has been read of a log file, to find the lines that were later written over."""
 
 import os
+import zlib
 from tempfile import SpooledTemporaryFile
 
 _HEAD_BYTES, _TAIL_BYTES = 64 << 10, 4 << 10
@@ -21,6 +22,14 @@ class LogCopy:
         self._text.seek(offset)
         self._text.write(data)
         self.size_bytes = max(self.size_bytes, offset + len(data))
+
+    def checksum(self) -> int:
+        checksum = 0
+        for start in range(0, self.size_bytes, _BLOCK_BYTES):
+            checksum = zlib.crc32(
+                self._read(start, min(_BLOCK_BYTES, self.size_bytes - start)), checksum
+            )
+        return checksum
 
     def differs_at_an_end(self, file: int) -> bool:
         """A cheap test, which notices a writer that began at the start or ran past the old end."""

@@ -1,5 +1,6 @@
 """Reads a controller's output line by line, from a pipe or from a log file."""
 
+import fcntl
 import mmap
 import os
 import re
@@ -7,6 +8,7 @@ import stat
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import cached_property
+from io import BufferedIOBase
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -14,7 +16,7 @@ import re2  # type: ignore[import-untyped]
 import regex  # type: ignore[import-untyped]
 
 from winnow.testbed.processes.log_copy import LogCopy
-from winnow.testbed.processes.log_rotation import RotatedFiles
+from winnow.testbed.processes.log_rotation import RotatedFiles, TextSum
 from winnow.testbed.processes.log_writers import RewriteWatch
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
@@ -145,11 +147,23 @@ class LogFile:
     overwritten or rotated.
     """
 
-    def __init__(self, find: Callable[[], Path], on_line: Callable[[str], None]) -> None:
-        """`find` gives the file's path, which changes if a link on the way to it does."""
+    def __init__(
+        self,
+        find: Callable[[], Path],
+        on_line: Callable[[str], None],
+        on_late_line: Callable[[str], None] = lambda _line: None,
+        on_unsure_line: Callable[[str], None] = lambda _line: None,
+    ) -> None:
+        """`find` gives the file's path, which changes if a link on the way to it does.
+
+        A *late* line was found only in a copy of the log, and so may come after newer ones. An
+        *unsure* one is an old line that may have been written again.
+        """
+        self._on_late_line, self._on_unsure_line = on_late_line, on_unsure_line
+        self._deleted: set[TextSum] = set()  # the files that were gone when Winnow left them
         self._find, self._path = find, find()
         self._rotated = RotatedFiles()
-        self.has_lost_lines = False
+        self._may_lack_a_file = False
         self._on_line = on_line
         self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
@@ -167,22 +181,49 @@ class LogFile:
         with suppress(OSError):
             named = self._path.stat()
             self.has_existed |= not stat.S_ISDIR(named.st_mode)
-            if self._is_another_file(named) and stat.S_ISREG(named.st_mode):
+            if is_new := self._is_another_file(named) and stat.S_ISREG(named.st_mode):
                 self._turn_to(self._path.open("rb", buffering=0))
                 self._drain(is_last)
+            if self._stream and (is_new or is_last or self._rotated.unreadable):
+                newest = os.fstat(self._stream.fileno())
+                self._rotated.search_copies(self._path, newest, self._read_late)
+
+    @property
+    def has_lost_lines(self) -> bool:
+        return self._may_lack_a_file or bool(self._rotated.unreadable)
+
+    def _read_late(self, copy: BufferedIOBase) -> None:
+        is_unknown, lines = not copy.tell(), LineReader(self._on_late_line)
+        while data := copy.read(_READ_BYTES):
+            self._may_lack_a_file |= is_unknown and not self._deleted <= self._rotated.texts_found
+            lines.feed(data)
+        if lines.unfinished:
+            lines.feed(b"\n")
+
+    def _note_text_read(self) -> TextSum:
+        """A line that has no end yet is left out, so that it is read whole from any copy."""
+        self._copy.size_bytes -= min(len(self._lines.unfinished), self._copy.size_bytes)
+        text = TextSum(self._copy.size_bytes, self._copy.checksum())
+        self._rotated.texts_read.add(text)
+        return text
 
     def _turn_to(self, newest: BinaryIO) -> None:
         """Finishes the open file, and reads those that have had its name between the two."""
         self._drain(is_last=True)
         finished = os.fstat(self._stream.fileno()) if self._stream else None
+        if self._stream and finished:
+            text = self._note_text_read()
+            self._deleted |= set() if finished.st_nlink else {text}
+            self._rotated.note_move(self._stream, newest, self._path)
         self.close()
         self._stream = newest
+        with suppress(OSError):  # the time of access tells a touch from a write
+            fcntl.fcntl(newest, fcntl.F_SETFL, os.O_NOATIME)
         for stream in self._rotated.between(finished, os.fstat(newest.fileno()), self._path):
             # If the open file has been dropped, so may the next have been.
-            self.has_lost_lines |= bool(finished and not finished.st_nlink)
+            self._may_lack_a_file |= bool(finished and not finished.st_nlink)
             with stream:
-                while data := stream.read(_READ_BYTES):
-                    self._lines.feed(data)
+                self._rotated.read_whole(stream, self._lines.feed)
 
     @property
     def doubt(self) -> str:
@@ -205,10 +246,10 @@ class LogFile:
         with suppress(OSError):  # an overlay now makes its copy, on which the tripwire must lie
             if self._path.is_file():
                 self._path.open("ab").close()
-        self.read()
-        self._drain(is_last=True)
         with suppress(OSError):
             self._rotated.pass_over(self._path)
+        self.read()
+        self._drain(is_last=True)
         self._on_line, self._lines = on_line, LineReader(on_line)
 
     def note_start(self) -> None:
@@ -246,10 +287,14 @@ class LogFile:
             changed = copy.changed_lines(file)
         if changed:  # their writer may have come only just now, and its offset tells more
             span = self._rewriting.look(os.fstat(file), copy.size_bytes, has_changed)
+        elif has_not_grown and not span and status.st_size == copy.size_bytes:
+            self._rewriting.note_new_time(file, status)
         is_shorter = os.fstat(file).st_size < copy.size_bytes
         if is_shorter or (self._tripwire and self._tripwire.is_tripped()):
+            self._note_text_read()
             self.close()  # it is read from its start when it has been opened again
             return
+        self._hand_on_the_unsure(file)
         if span:
             if span.start == 0:
                 self._lines.unfinished = b""
@@ -260,6 +305,11 @@ class LogFile:
         if data:
             copy.write(copy.size_bytes, data)
             self._lines.feed(data)
+
+    def _hand_on_the_unsure(self, file: int) -> None:
+        lines, size_bytes = LineReader(self._on_unsure_line), self._rewriting.take_unsure_bytes()
+        for start in range(0, size_bytes, _READ_BYTES):
+            lines.feed(os.pread(file, min(_READ_BYTES, size_bytes - start), start))
 
     def _feed_changed_lines(self, changed: dict[int, bytes]) -> None:
         """Hands on the lines that a writer which is gone has written over old ones. The others may

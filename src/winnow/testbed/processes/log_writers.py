@@ -23,6 +23,7 @@ class RewriteWatch:
         # Whether a writer has got past the old text between two looks, and left it as it was. It
         # may have skipped that text, or written all of it again.
         self.is_in_doubt = False
+        self._unsure_bytes = 0
         self._offsets: dict[Path, int] = {}  # at the last look
         self._knows_the_writers = False
         self._rewritten_to: int | None = None
@@ -48,15 +49,35 @@ class RewriteWatch:
         for writer, offset in now.items() if may_be_written else ():
             start = before[writer] if before[writer] <= offset else 0
             begins = start == 0 and (max(offset, file.st_size) <= old_bytes or has_changed)
-            self.is_in_doubt |= start == 0 < old_bytes < offset and not begins
+            if start == 0 < old_bytes < offset and not begins:
+                self.is_in_doubt, self._unsure_bytes = True, old_bytes
             if (begins or start == self._rewritten_to) and start < min(offset, old_bytes):
                 self._rewritten_to = min(offset, old_bytes)
                 return range(start, self._rewritten_to)
         return None
 
+    def note_new_time(self, descriptor: int, file: os.stat_result) -> None:
+        """Call it if the file's time has changed and its text has not.
 
-def _offsets_in(file: os.stat_result, among: list[Path] | None = None) -> dict[Path, int]:
-    """The offset of each descriptor that can write over this file, by its path under /proc.
+        `touch` sets the time of access too, and a writer that appends sets the time before it adds
+        its text. If it was neither, a writer that has gone may have written the same text again.
+        """
+        is_touched = file.st_atime_ns == file.st_mtime_ns
+        is_explained = is_touched or _offsets_in(file, appends=True)
+        if not is_explained and os.fstat(descriptor).st_size == file.st_size > 0:
+            self.is_in_doubt, self._unsure_bytes = True, file.st_size
+
+    def take_unsure_bytes(self) -> int:
+        """How much of the file's start has come into doubt since the last call."""
+        unsure_bytes, self._unsure_bytes = self._unsure_bytes, 0
+        return unsure_bytes
+
+
+def _offsets_in(
+    file: os.stat_result, among: list[Path] | None = None, *, appends: bool = False
+) -> dict[Path, int]:
+    """The offset of each descriptor that can write over this file, or else that `appends` to it,
+    by its path under /proc.
 
     Without `among`, it searches all the processes of the run, which takes a few milliseconds.
     """
@@ -67,7 +88,8 @@ def _offsets_in(file: os.stat_result, among: list[Path] | None = None) -> dict[P
                 info = descriptor.parent.with_name("fdinfo") / descriptor.name
                 found = _FDINFO.match(info.read_text())
                 flags = int(found[2], 8) if found else os.O_RDONLY
-                if found and flags & os.O_ACCMODE != os.O_RDONLY and not flags & os.O_APPEND:
+                is_writer = flags & os.O_ACCMODE != os.O_RDONLY
+                if found and is_writer and bool(flags & os.O_APPEND) == appends:
                     offsets[descriptor] = int(found[1])
     return offsets
 

@@ -26,6 +26,10 @@ from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target
 
+_IN_A_LONG_LINE = "in a line of over 64 KiB, whose end is not searched (log it in shorter lines)"
+_IN_A_COPY = "in a file that was copied or compressed before it was read (rotate it by renaming)"
+OVER_ITS_LIKE = "over the same text in an old log (open a log for appending, or empty it)"
+
 
 class Surroundings(NamedTuple):
     """The settings, and the parts of the testbed, that all the processes of a run share."""
@@ -36,8 +40,9 @@ class Surroundings(NamedTuple):
     on_state: Callable[[int, str, tuple[tuple[str, str], ...], str], None]
     on_output: Callable[[ProcessId, str], None]
     clock: SkippingClock
-    on_lost_state: Callable[[ProcessId, str], None]
+    on_lost_state: Callable[[ProcessId, str, str], None]
     wiring: ProcessWiring
+    on_unsure_output: Callable[[ProcessId, str], None]
 
 
 class CommandContext(NamedTuple):
@@ -102,7 +107,8 @@ class Member:
         for path in (str(folder / expand(each, placeholders)) for each in spec.logs):
             if (place := resolve(path, place_of)) not in self._log_paths:
                 self._log_paths.add(place)
-                self.logs.append(LogFile(partial(resolve, path, place_of), self._read_logged_line))
+                readers = self._read_logged_line, self._read_late_line, self._read_unsure_line
+                self.logs.append(LogFile(partial(resolve, path, place_of), *readers))
                 self.logs[-1].pass_over()  # it may have come with the build
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
@@ -249,6 +255,19 @@ class Member:
             self.process.keep_line(line)
         self._read_line(line)
 
+    def _read_late_line(self, line: str) -> None:
+        self.around.on_output(self.id, line)
+        self._lose_states_in(line, _IN_A_COPY)
+
+    def _read_unsure_line(self, line: str) -> None:
+        self.around.on_unsure_output(self.id, line)
+        self._lose_states_in(line, OVER_ITS_LIKE)
+
+    def _lose_states_in(self, line: str, where: str) -> None:
+        for name, pattern in self._patterns:
+            if pattern.search(line) or pattern.search(without_colours(line)):
+                self.around.on_lost_state(self.id, name, where)
+
     def _read_line(self, line: str) -> None:
         self.around.on_output(self.id, line)
         plain = without_colours(line)
@@ -261,7 +280,7 @@ class Member:
             if found := next(filter(None, map(pattern.search, forms)), None):
                 states.append((name, tuple(found.groupdict("").items())))
             elif pattern.may_be_in_the_end_of(line):
-                self.around.on_lost_state(self.id, name)
+                self.around.on_lost_state(self.id, name, _IN_A_LONG_LINE)
         judging = self.around.target.judging
         if len(states) > 1 and judging and judging.interface != "recorded":
             states = [*dict(states).items()]  # a new judge has two builds' patterns for each state
