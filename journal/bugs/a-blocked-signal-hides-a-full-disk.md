@@ -6,6 +6,10 @@
 
 **Cause.** The timekeeper learns of a refused write by SIGXFSZ, and a blocked signal never comes.
 
-**Fix.** None yet. To unblock the signal at each stop of a thread failed: such a thread waits with no timeout, and so does not stop before it writes. To stop at every `sigprocmask` would slow Go and the JVM down.
+**Fix.** A blocked signal stays pending, so the timekeeper looks for it when a process exits or aborts. A signalfd may have taken it first, and such an exit gets no verdict. The thread sees EFBIG, and not ENOSPC.
 
-**Test.** `test_a_process_that_blocks_all_signals_may_exit_on_a_full_disk`, which is expected to fail.
+**What failed.** To unblock the signal at each stop of a thread: such a thread waits with no timeout, and so does not stop before it writes. To stop at every `sigprocmask` would slow Go and the JVM down.
+
+**Cost.** One more stop in the life of each process.
+
+**Test.** `test_a_process_that_blocks_all_signals_may_exit_on_a_full_disk`.

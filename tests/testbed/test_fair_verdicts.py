@@ -162,7 +162,32 @@ else:
     assert "cannot stop TCP" in verdict_of(run(tmp_path, target, *lines))
 
 
-@pytest.mark.xfail(reason="journal/bugs/a-blocked-signal-hides-a-full-disk.md", strict=True)
+@pytest.mark.parametrize(("kind", "name"), [("SOCK_STREAM", "TCP"), ("SOCK_DGRAM", "UDP")])
+def test_a_brief_call_across_a_partition_in_a_shared_network_costs_the_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, name: str
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    meet = f"""back_door = socket.socket(type=socket.{kind})
+back_door.bind(("127.0.0.1", 0))
+if back_door.type == socket.SOCK_STREAM:
+    back_door.listen()
+def call(*_):
+    with socket.socket(type=back_door.type) as caller:
+        caller.connect(("127.0.0.1", int(os.readlink("port-1"))))
+        caller.send(b"x")
+os.symlink(str(back_door.getsockname()[1]), "port-" + os.environ["ME"])
+signal.signal(signal.SIGUSR2, call)
+"""
+    target = patched(router(), "HABITS = ", f"{meet}HABITS = ")
+    target = replace(target, replicas=2, env=target.env | {"ME": "{replica}"})
+    call = {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]}
+    cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
+    trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
+    assert f"cannot stop {name}" in verdict_of(trace)
+    if name == "TCP":
+        assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
+
+
 def test_a_process_that_blocks_all_signals_may_exit_on_a_full_disk(tmp_path: Path) -> None:
     blocks = "signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())"
     target = patched(router("exits-on-a-full-disk"), "HABITS = ", f"{blocks}; HABITS = ")
@@ -180,7 +205,19 @@ def test_a_controller_is_not_blamed_while_the_timekeeper_slows_it_down(tmp_path:
     assert not run(tmp_path, target, LINK_DOWN).summary.violation
 
 
-@pytest.mark.xfail(reason="journal/bugs/a-late-exit-after-a-full-disk-is-a-crash.md", strict=True)
+def test_a_late_exit_that_another_input_may_have_caused_neither_passes_nor_is_blamed(
+    tmp_path: Path,
+) -> None:
+    drains = "asyncio.get_running_loop().call_later(20, os._exit, 1)"
+    target = patched(router("exits-on-a-full-disk"), "os._exit(1)", drains)
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    lines = full, LINK_DOWN, SETTLE, free, SETTLE, LINK_DOWN | {"do": "link-up"}
+    with pytest.raises(ControllerError, match="it may have drained"):
+        run(tmp_path, target, *lines, {"do": "settle", "wait": 25})
+    aborts = patched(target, "os._exit, 1", "os.abort")
+    assert verdict_of(run(tmp_path, aborts, *lines[:4], {"do": "settle", "wait": 25})) == "crash"
+
+
 def test_a_process_may_drain_for_a_while_before_it_exits_over_a_full_disk(tmp_path: Path) -> None:
     drains = "asyncio.get_running_loop().call_later(20, os._exit, 1)"
     target = patched(router("exits-on-a-full-disk"), "os._exit(1)", drains)

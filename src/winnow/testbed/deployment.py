@@ -89,7 +89,7 @@ class Deployment:
         self.log_watch, self._watch_of_the_unsure = LogWatch(target), LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.memory = MemoryWatch()
-        self.full_disks = FullDisks(self.clock, target.check.grace_s)
+        self.full_disks = FullDisks(self.clock, target.check)
         self._build_machines(workspace)
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
@@ -287,8 +287,8 @@ class Deployment:
             raise ControllerError(why, Reason.TESTBED_FAILED)
 
     def require_a_fair_network(self, failure: str) -> None:
-        """Ends the run with no verdict if Winnow's own network may have caused this failure."""
-        if why := self.proxy.why_to_blame():
+        """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
+        if why := self.proxy.why_to_blame() or self.full_disks.doubt:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def restart_the_crashed(self) -> None:

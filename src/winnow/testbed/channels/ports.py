@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 from winnow.testbed.errors import StartError
 
@@ -68,9 +69,16 @@ class Ports(ExitStack):
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
 
 
-def udp_ports() -> set[int]:
-    """The ports of the UDP sockets in the machine's own network."""
-    return {_port_in(row[1]) for row in _rows_of("udp", "udp6")}
+class ListedSocket(NamedTuple):
+    port: int
+    peer: int  # the remote port, or 0 if it has none
+    inode: str
+
+
+def sockets_in(*tables: str) -> list[ListedSocket]:
+    """The sockets of the machine's own network that tables such as "udp6" list."""
+    rows = _rows_of(*tables)
+    return [ListedSocket(_port_in(it[1]), _port_in(it[2]), it[_INODE_COLUMN]) for it in rows]
 
 
 def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:

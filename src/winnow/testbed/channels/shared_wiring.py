@@ -14,7 +14,13 @@ from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Door
 from winnow.testbed.channels.owners import far_end, sockets_of
-from winnow.testbed.channels.ports import LOOPBACK, sockets_on, tcp_connections, udp_ports
+from winnow.testbed.channels.ports import (
+    LOOPBACK,
+    ListedSocket,
+    sockets_in,
+    sockets_on,
+    tcp_connections,
+)
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Entrance
@@ -40,6 +46,8 @@ class SharedWiring(ProcessWiring):
         self._doors = [self._make_door(each) for each in addresses.endpoints]
         self._slip = ""
         self._next_look_s = 0.0
+        self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
+        self._unknown_callers: set[str] = set()  # the inodes of their sockets
 
     def _make_door(self, endpoint: Endpoint) -> Door:
         stack = MACHINES_STACK
@@ -67,8 +75,10 @@ class SharedWiring(ProcessWiring):
 
     def _take_call(self, door: Door, call: AcceptedCall) -> None:
         endpoint = door.endpoint
-        caller = self._holders().get(str(far_end(call.connection).inode))
+        inode = str(far_end(call.connection).inode)
+        caller = self._holders().get(inode)
         if caller is None:
+            self._unknown_callers.add(inode)
             what = f'some callers of port "{endpoint.channel}" could not be told'
             self.exchange.recording.warn(
                 f"{what}, so no partition applied to them (see docs/networks.md)"
@@ -89,17 +99,41 @@ class SharedWiring(ProcessWiring):
         self._note_slip(f'UDP was sent to port "{endpoint.channel}", and could not be delivered')
 
     def tend(self) -> None:
-        if not self.exchange.conditions.is_any_cut:
-            self._next_look_s = 0.0
-        elif self.poller.real_s >= self._next_look_s and not self._slip:
-            self._next_look_s, in_use = self.poller.real_s + _LOOK_FOR_SLIPS_EVERY_S, udp_ports()
-            for each in self.addresses.endpoints:
-                if each.real_port in in_use:
-                    self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
-            silences = self.exchange.conditions.silences
-            for near, far in self.unrecorded_pairs():
-                if near.machine != far.machine and silences(*near, far.machine):
-                    self._note_slip("a partition cannot stop TCP on a port that is not declared")
+        is_cut = self.exchange.conditions.is_any_cut
+        if self._slip or not (is_cut or self._ended_before is not None):
+            return
+        if self.poller.real_s >= self._next_look_s or not is_cut:
+            self._look_for_slips()
+        if not is_cut:
+            self._next_look_s, self._ended_before = 0.0, None
+
+    def _look_for_slips(self) -> None:
+        self._next_look_s = self.poller.real_s + _LOOK_FOR_SLIPS_EVERY_S
+        holders, udp = self._holders(), sockets_in("udp", "udp6")
+        for each in self.addresses.endpoints:
+            if any(it.port == each.real_port for it in udp):
+                self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
+        # A datagram leaves no sign, so it is enough that two machines wait for some.
+        if (
+            len({holders[it.inode].machine for it in udp if it.inode in holders and not it.peer})
+            > 1
+        ):
+            self._note_slip("a partition cannot stop UDP on a port that is not declared")
+        tcp = sockets_in("tcp", "tcp6")
+        back_doors = {it.port for it in tcp if it.inode in holders and not it.peer}
+        back_doors -= {port for it in {*holders.values()} for port in self.addresses.ports_of(it)}
+        # The kernel lists a closed connection for a minute, but not whose it was.
+        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
+        self._ended_before = ended if self._ended_before is None else self._ended_before
+        silences = self.exchange.conditions.silences
+        if ended - self._ended_before or any(
+            near.machine != far.machine and silences(*near, far.machine)
+            for near, far in self.unrecorded_pairs()
+        ):
+            self._note_slip("a partition cannot stop TCP on a port that is not declared")
+        # A caller may have been between two processes, or two descriptors, when it was sought.
+        if not self._unknown_callers.isdisjoint(holders):
+            self._note_slip("a partition cannot stop a connection whose caller could not be told")
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:
@@ -107,6 +141,8 @@ class SharedWiring(ProcessWiring):
             self.exchange.recording.warn(self._slip)
 
     def why_unfaithful(self) -> str:
+        if self._ended_before is not None and not self._slip:
+            self._look_for_slips()
         return self._slip
 
     def taken_port_of(self, process: ProcessId) -> int | None:

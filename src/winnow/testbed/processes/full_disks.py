@@ -4,19 +4,33 @@ The kernel does that once the process's limit on the size of a file is 0. The ti
 error to ENOSPC, and holds back the signal that would kill the process (see clock/native/disks.c).
 
 To exit is a correct answer to a failed write. Such an exit is therefore no crash, and the process
-is started again once there is room, as its service manager would.
+is started again once there is room, as its service manager would. It may first drain its work, for
+up to `startup`. But if further inputs have come meanwhile, those may be why it has exited.
 """
+
+import re
+import signal
+from contextlib import suppress
+from math import inf
+from pathlib import Path
 
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.member import Member
+from winnow.trace.crashes import frame_in
+from winnow.trace.targets.target import Check
+
+_LAST_LINES = 5  # a log that ends with a stack has a frame among so many
 
 
 class FullDisks:
-    def __init__(self, clock: SkippingClock, grace_s: float) -> None:
+    def __init__(self, clock: SkippingClock, check: Check) -> None:
         self.members: set[Member] = set()  # those whose disks are full now
-        self._clock, self._grace_s = clock, grace_s
+        self._clock, self._check = clock, check
         self._freed_s: dict[Member, float] = {}  # of those that have not been restarted since
         self._awaiting_room: set[Member] = set()
+        self._hiding: set[Member] = set()  # those whose failed writes may leave no sign
+        self.last_input_s = 0.0
+        self.doubt = ""
 
     def fill(self, members: list[Member]) -> bool:
         newly_full = [each for each in members if each not in self.members]
@@ -43,10 +57,19 @@ class FullDisks:
             self._refuse_writes(member, True)
 
     def excuses_exit(self, member: Member, now_s: float) -> bool:
-        """Whether a process may have exited over a failed write. If so, it will start again."""
-        is_full = member in self.members
-        was_full = member in self._freed_s and now_s - self._freed_s[member] < self._grace_s
-        if not ((is_full or was_full) and self._clock.take_refused_write(member.id)):
+        """Whether a process has exited over a failed write. If so, it will start again. If that
+        cannot be told, `doubt` says why.
+        """
+        is_full, freed_s = member in self.members, self._freed_s.get(member, -inf)
+        is_late = not is_full and now_s - freed_s >= self._check.grace_s
+        if is_late and not (now_s - freed_s < self._check.startup_s and _chose_to_exit(member)):
+            return False
+        if not self._clock.take_refused_write(member.id):
+            if member in self._hiding:
+                self.doubt = "its disk had been full, and its signalfd hides whether a write failed"
+            return False
+        if is_late and self.last_input_s > freed_s:
+            self.doubt = "a write had failed on its full disk, and it may have drained since then"
             return False
         if is_full:
             self._awaiting_room.add(member)
@@ -56,4 +79,28 @@ class FullDisks:
     def _refuse_writes(self, member: Member, is_full: bool) -> None:
         if member.process and member.is_alive:
             self._clock.expect_refused_writes(member.id)
+            if any(map(_reads_the_signal, member.pids())):
+                self._hiding.add(member)
             member.process.refuse_writes(is_full)
+
+
+def _chose_to_exit(member: Member) -> bool:
+    """Whether it has ended with neither a signal nor a stack."""
+    process = member.process
+    if process is None or process.exit_status is None or process.exit_status < 0:
+        return False
+    fresh = list(process.log)[::-1][: min(process.fresh_lines, _LAST_LINES)]
+    return not any(map(frame_in, fresh))
+
+
+def _reads_the_signal(pid: int) -> bool:
+    """Whether a signalfd takes the process's SIGXFSZ, which the timekeeper then never sees."""
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                if descriptor.readlink().name == "anon_inode:[signalfd]":
+                    details = Path(f"/proc/{pid}/fdinfo", descriptor.name).read_text()
+                    masks = re.findall(r"sigmask:\s*(\w+)", details)
+                    if any(int(mask, 16) >> (signal.SIGXFSZ - 1) & 1 for mask in masks):
+                        return True
+    return False

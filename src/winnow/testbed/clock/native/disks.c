@@ -6,6 +6,7 @@
 #include "faults.h"
 #include "timekeeper.h"
 
+#include <signal.h>
 #include <sys/ptrace.h>
 
 static bool is_expected[PACE_COUNT], was_refused[PACE_COUNT];
@@ -13,6 +14,16 @@ static bool is_expected[PACE_COUNT], was_refused[PACE_COUNT];
 void expect_refused_writes(int pace)
 {
     is_expected[pace] = true;
+}
+
+/* A thread that blocks the signal keeps it pending, and sees EFBIG. Call this before it ends. */
+void find_blocked_refusals(int pace)
+{
+    for (int at = 0; is_expected[pace] && !was_refused[pace] && at < thread_count; at++)
+        if (threads[at].pace == pace) {
+            long pending = proc_number(threads[at].id, "status", "SigPnd: %lx");
+            was_refused[pace] = pending != -1 && pending >> (SIGXFSZ - 1) & 1;
+        }
 }
 
 /* Whether a process of this pace has had a write refused since the last call. */

@@ -10,3 +10,4 @@ void shift_time_of_day(int pace, int64_t ahead_ns);
 void expect_refused_writes(int pace);
 bool take_refused_write(int pace);
 bool answer_refused_write(struct thread *thread);
+void find_blocked_refusals(int pace);

@@ -117,6 +117,7 @@ static void write_program(void)
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
         SYS_listen,          SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
+        SYS_exit_group,
     };
     /* The calls of a 32-bit program have other numbers. */
     uint32_t architecture = offsetof(struct seccomp_data, arch);

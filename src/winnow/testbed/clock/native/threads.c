@@ -151,6 +151,11 @@ static void begin_call(struct thread *thread)
     case SYS_rt_tgsigqueueinfo:
     case SYS_pidfd_send_signal:
         may_have_signalled = true;
+        if ((call.orig_rax == SYS_tgkill ? call.rdx : call.rsi) == SIGABRT)
+            find_blocked_refusals(thread->pace);
+        break;
+    case SYS_exit_group:
+        find_blocked_refusals(thread->pace);
         break;
     case SYS_fcntl: /* with these it asks the kernel for a signal whenever data comes */
     case SYS_ioctl:
