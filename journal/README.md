@@ -733,6 +733,15 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A violation that the machine may have caused was blamed on the build](bugs/a-violation-in-doubt-was-blamed.md)
 - [A log that was compressed, copied or moved before it was read lost lines](bugs/a-compressed-log-was-not-read.md)
 - [A line that was written over the same text passed](bugs/a-line-over-its-like-passed.md)
+- [In a shared network, a partition hit an invariant's command](bugs/a-partition-hit-a-command-in-a-shared-network.md)
+- [A wipe switched off the `reach` rules of every input](bugs/a-wipe-switched-every-rule-off.md)
+- [An image's host names led nowhere, and its IPC was shared](bugs/an-images-host-names-led-nowhere.md)
+- [`check` suggested a framing that tears Redis's messages](bugs/check-suggested-lines-for-redis.md)
+- [`hitless` excused hosts that were moved onto an empty switch](bugs/hitless-excused-a-switch-that-came-back.md)
+- [`hitless` missed an outage in which the controller talked to its store](bugs/hitless-missed-an-outage-spent-on-a-store.md)
+- [Killing all of Winnow's processes left the controller running](bugs/killing-winnow-left-the-controller.md)
+- [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
+- [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [The timekeeper's own cost used up `grace`](bugs/the-timekeeper-used-up-grace.md)
 - [`winnow tickets` overwrote an edit that was made while it ran](bugs/tickets-overwrote-an-edit-made-while-it-ran.md)
 - [`winnow up` printed no `WINNOW_CA_FILE` for a farm with TLS](bugs/up-printed-no-authority.md)

@@ -14,6 +14,8 @@ import writes
 from sockets import DATABASES, NoAnswerError, call, leader_of, members_of, select
 
 _SYNC_S = 1.0  # Winnow tries again for as long as `grace` lasts
+_RECOMPUTE_S = 40.0  # within `grace`
+_CANNOT_BE_RUN = 126
 _SHOWN = 18
 # By their first OpenFlow tables; see ovn-architecture(7).
 _STAGES = {
@@ -124,17 +126,13 @@ def recompute():
 
     Both normally update their output step by step, and that must give the same flows.
     """
-    try:
-        before = _steady_flows()
-        for socket in Path().glob("central*/northd.ctl"):
-            call(str(socket), "inc-engine/recompute")
-        for chassis in _chassis():
-            pid = int(Path(chassis, "ovn-controller.pid").read_text())
-            call(f"{chassis}/ovn-controller.{pid}.ctl", "inc-engine/recompute")
-        after = _steady_flows()
-        datapaths = select(leader_of("sb"), "OVN_Southbound", "Datapath_Binding").values()
-    except NoAnswerError:
-        return None  # an election got in the way. If that lasts, the next `sync` shows it
+    deadline_s = time.monotonic() + _RECOMPUTE_S
+    before = _once_answered(_steady_flows, deadline_s)
+    _once_answered(_order_a_recompute, deadline_s)
+    after = _once_answered(_steady_flows, deadline_s)
+    datapaths = _once_answered(
+        lambda: select(leader_of("sb"), "OVN_Southbound", "Datapath_Binding").values(), deadline_s
+    )
     # By design, a chassis keeps a switch or router that it no longer needs until it recomputes.
     # Its other flows refer to that one's conntrack zones, so this time it is not judged at all.
     keys = {hex(row["tunnel_key"]) for row in datapaths}
@@ -150,6 +148,26 @@ def recompute():
     verb = "replaces" if removed and added else "removes" if removed else "adds"
     stage = _stage_of(min(map(_table_of, removed + added)))
     return f"a recompute {verb} flows, from {stage} on ({len(removed)} go, {len(added)} come)"
+
+
+def _order_a_recompute():
+    for socket in Path().glob("central*/northd.ctl"):
+        call(str(socket), "inc-engine/recompute")
+    for chassis in _chassis():
+        pid = int(Path(chassis, "ovn-controller.pid").read_text())
+        call(f"{chassis}/ovn-controller.{pid}.ctl", "inc-engine/recompute")
+
+
+def _once_answered(step, deadline_s):
+    """Repeats a step that an election gets in the way of. With no answer, there is no verdict."""
+    while True:
+        try:
+            return step()
+        except NoAnswerError as error:
+            if time.monotonic() > deadline_s:
+                print(error)
+                sys.exit(_CANNOT_BE_RUN)
+            time.sleep(0.1)
 
 
 def _datapath_of(flow):

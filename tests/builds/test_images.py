@@ -286,3 +286,16 @@ def test_an_invariant_runs_outside_the_image_though_prepare_has_the_same_command
         tmp_path, replace(_loaded(tmp_path), prepare=command, check=check)
     ).summary.violation
     assert violation and violation.invariant == "inside"
+
+
+def test_a_process_in_an_image_finds_its_host_names_and_has_its_own_ipc(
+    made: Path, tmp_path: Path
+) -> None:
+    script = """for name in socket.gethostname(), os.environ['HOSTNAME'], 'controller':
+    socket.create_server((name, 0)).close()
+print('said', os.readlink('/proc/self/ns/ipc'))"""
+    (tmp_path / "target.toml").write_text(
+        f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(script))}\n'
+    )
+    (its_ipc,) = _said(run(tmp_path, _loaded(tmp_path), {"do": "settle"}))
+    assert its_ipc != str(Path("/proc/self/ns/ipc").readlink())

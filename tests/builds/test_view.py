@@ -20,6 +20,7 @@ from winnow.replay.stepping import SteppingReplayer
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
+from winnow.testbed.options import Options
 from winnow.testbed.processes.installs import install, tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import StateChange, Trace
@@ -385,3 +386,29 @@ def test_another_build_gets_the_help_that_the_recorded_one_needed(project: Path)
 def test_a_refused_link_that_the_controller_makes_up_for_costs_no_verdict(project: Path) -> None:
     target = _target(project, 'ln "$OWN/word" word || cp "$OWN/word" word')
     assert run(project, target, KILL).summary.outcome.ending == "violated"
+
+
+def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(project: Path) -> None:
+    script = f"""[ "$(cat {project}/lib/word)" != old ] || export MODE=crash"""
+    target, untraced = _target(project, script), Options(real_time=True)
+    recorded = run(project.parent, target, LINK_DOWN, options=untraced)
+    assert recorded.summary.violation and not recorded.header.target.unfrozen
+    (project / "lib/word").write_text("new\n")
+    attempt = Replayer(recorded).attempt()
+    assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
+
+
+def test_a_rename_that_an_untraced_run_refuses_is_not_blamed_on_the_build(project: Path) -> None:
+    rename = _in_python("os.rename('$OWN/word', 'taken')")
+    with pytest.raises(ControllerError, match="are overlays") as raised:
+        run(project.parent, _target(project, rename), LINK_DOWN, options=Options(real_time=True))
+    assert raised.value.reason is Reason.UNCONFIRMED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the timekeeper makes it")
+def test_a_controller_can_rename_in_its_build_in_an_untraced_run(project: Path) -> None:
+    rename = _in_python("os.rename('$OWN/word', 'taken')")
+    target = _target(project, f"{rename} 2> /dev/null && echo said done")
+    assert _said(run(project.parent, target, LINK_DOWN, options=Options(real_time=True))) == [
+        "done"
+    ]

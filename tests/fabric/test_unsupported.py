@@ -7,8 +7,8 @@ import pytest
 
 from tests.fabric import messages as of
 from tests.fabric.rig import Rig
-from tests.testbed.faults.routers import router, run, verdict_of
-from tests.testbed.test_fair_verdicts import LINK_DOWN, patched
+from tests.testbed.faults.routers import patched, router, run, verdict_of
+from tests.testbed.test_fair_verdicts import LINK_DOWN
 
 PUSH_MPLS = pack("!HHH2x", 19, 8, 0x8847)
 

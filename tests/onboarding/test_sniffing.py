@@ -50,3 +50,10 @@ def test_http_is_known_though_a_server_writes_the_head_and_the_body_apart() -> N
     reads = [Message(0, ~0, ~1, data, NO_CAUSE, Fate.DELIVERED, route) for route, data in talk]
     suggestion = suggest_framing(reads)
     assert suggestion and suggestion.framing == "http1"
+
+
+def test_no_framing_is_suggested_that_would_tear_a_command_of_redis() -> None:
+    route = MessageRoute("store", "client", "redis", 0, False)
+    command = b"*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"
+    reads = [Message(0, ~0, ~1, command, NO_CAUSE, Fate.DELIVERED, route)] * 30
+    assert suggest_framing(reads) is None

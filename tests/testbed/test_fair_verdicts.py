@@ -1,6 +1,7 @@
 """A run does not pass if Winnow was blind, and blames no controller for what Winnow did."""
 
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -8,26 +9,30 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.faults.routers import AS_A_VERDICT, SETTLE, router, run, target_file, verdict_of
+from tests.testbed.faults.routers import (
+    AS_A_VERDICT,
+    SETTLE,
+    patched,
+    router,
+    run,
+    target_file,
+    verdict_of,
+)
+from tests.testbed.processes.test_line_buffers import compiled
 from winnow.testbed.errors import ControllerError
+from winnow.testbed.processes import reaper
 from winnow.testbed.recorder import record
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets.declarations import DeclaredInvariant
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.reach import ReachRule
+from winnow.trace.targets.target_file import load_target
 from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
 POWER_LOSS = {"do": "switch-power-loss", "switch": 1}
 AT_NEWS_OF_A_PORT = "note_port(switch, body[8:])"
-
-
-def patched(target: Target, old: str, new: str) -> Target:
-    source, *others = target.files
-    assert old.encode() in source.content
-    source = replace(source, content=source.content.replace(old.encode(), new.encode()))
-    return replace(target, files=(source, *others))
 
 
 def test_a_signal_that_winnow_ignores_still_reaches_the_controller(tmp_path: Path) -> None:
@@ -239,3 +244,73 @@ with socket.socket(type=socket.SOCK_DGRAM) as udp:
     target = patched(router(), "HABITS = ", f"{talks}HABITS = ")
     target = replace(target, replicas=3, command=(*target.command, "{replica}", "{peers}"))
     assert verdict_of(run(tmp_path, target, SETTLE)) == "clean"
+
+
+@pytest.mark.parametrize(("replicas", "verdict"), [(3, "isolation"), (1, "clean")])
+def test_a_wipe_voids_an_inputs_rules_only_if_it_may_have_taken_their_only_copy(
+    tmp_path: Path, replicas: int, verdict: str
+) -> None:
+    """The input empties every table, and a replica that starts fills them again."""
+    blocks = "lambda: [it.write(flow_mod(DELETE)) for it in writers.values()]"
+    handler = "asyncio.get_running_loop().add_signal_handler("
+    target = patched(router(), handler, f"{handler}signal.SIGUSR1, {blocks}); {handler}")
+    rule = ReachRule(expect="block")
+    block = DeclaredInput("block", ("kill", "-USR1", "{pid}"), ("true",), reach=(rule,))
+    check = replace(
+        target.check, invariants=("crash", "isolation"), reach=(ReachRule(expect="reach"),)
+    )
+    target = replace(target, replicas=replicas, inputs=(block,), check=check)
+    wipe = {"do": "controller-wipe", "replica": 0}
+    trace = run(tmp_path, target, {"do": "apply", "name": "block"}, SETTLE, wipe)
+    assert (verdict_of(trace), trace.summary.inputs) == (verdict, 2)
+    assert any("may have undone" in it for it in trace.summary.warnings) == (replicas == 1)
+
+
+def test_no_partition_hits_an_invariants_command_in_a_shared_network(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    (tmp_path / "target.toml").write_text("""
+replicas = 3
+openflow.own_switches = true
+check.invariants = ["crash"]
+[[process]]
+name = "web"
+command = ["{python}", "-m", "http.server", "-b", "127.0.0.1", "{web_port}"]
+ports.web = "opaque"
+ready.port = "web"
+[[invariant]]
+name = "answers"
+command = ["{python}", "{here}/ask.py", "{web_addresses}"]
+""")
+    (tmp_path / "ask.py").write_text("""import http.client, sys
+for address in sys.argv[1].split(","):
+    (call := http.client.HTTPConnection(address)).request("GET", "/")
+    call.getresponse().read()
+""")
+    cut = {"do": "partition", "replica": 2, "process": "web"}
+    assert verdict_of(run(tmp_path, load_target(tmp_path), cut, topology="none")) == "clean"
+
+
+def test_a_line_that_a_static_program_never_flushes_counts_in_an_untraced_run(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_REAL_TIME", "1")
+    source = '#include <stdio.h>\n#include <unistd.h>\nint main(void) { puts("FATAL"); pause(); }'
+    script = f'{compiled(tmp_path, "-static", "-s", source=source)} & exec "$@"'
+    target = replace(router(), command=("sh", "-c", script, "sh", *router().command))
+    target = replace(target, check=replace(target.check, never=("FATAL",)))
+    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "never"
+
+
+def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:
+    ours, lifeline = socket.socketpair()
+    command = [sys.executable, "-IS", reaper.__file__, "sh", "-c", "sleep 60 & echo up; wait"]
+    with (
+        ours,
+        lifeline,
+        subprocess.Popen(command, stdin=lifeline.fileno(), stdout=subprocess.PIPE) as it,
+    ):
+        assert it.stdout and it.stdout.readline() and ours.recv(1)
+        it.kill()
+        it.communicate(timeout=20)  # the pipe is open for as long as `sleep` lives

@@ -302,3 +302,11 @@ def test_earlier_builds_cannot_be_nested_without_end(depth: int) -> None:
         writer.write(kind, content)
     with pytest.raises(BadInputError):
         parse_trace(stream.getvalue())
+
+
+def test_a_target_and_its_judge_fit_in_one_trace_though_each_has_many_bytes() -> None:
+    large = replace(TARGET, files=(TargetFile("data", bytes(35 << 20)),))
+    header = Header("id", "replay", 0, replace(large, judge=large), generate("ring:4"))
+    TraceWriter(stream := io.BytesIO(), header).finish(Summary(0, 0, 0, 0, 0))
+    judge = parse_cover(stream.getvalue()).header.target.judge
+    assert judge and judge.files == large.files

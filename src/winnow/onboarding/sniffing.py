@@ -10,6 +10,7 @@ reads did:
     length of 1 byte         00 | 03 a b c | 00 | 01 d | ...        so they do here, so wider wins
 """
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 
@@ -28,6 +29,8 @@ _WIDTHS = (8, 4, 3, 2, 1)
 _OFFSETS = range(13)
 _MOST_UNCOUNTED = 24
 _TLS_HANDSHAKE = b"\x16\x03"
+# It spans several lines, and a fault that hit one of them would tear it. No framing fits it.
+_REDIS_COMMAND = re.compile(rb"\*\d+\r\n\$\d+\r\n")
 
 
 def is_tls(reads: Sequence[Message]) -> bool:
@@ -56,7 +59,7 @@ def _candidates(reads: Sequence[Message]) -> Iterator[ChannelSpec]:
 
     Those that are least likely to fit by chance come first.
     """
-    if not reads:
+    if not reads or any(_REDIS_COMMAND.match(each.data) for each in reads):
         return
     yield from (ChannelSpec("http2"), ChannelSpec("http1"))
     if all(is_text(each.data) for each in reads):

@@ -143,6 +143,8 @@ class Replayer:
         # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:
             options = replace(options, real_time=True)
+        if subsequence is None and self._target == self._trace.header.target:
+            options = replace(options, recorded_unix_s=self._trace.header.started_unix_s)
         subsequence = subsequence or whole_of(self._trace)
         topology = self.planner.topology_of(subsequence)
         header = new_header("replay", self._target, topology, seeds=plan.seeds)

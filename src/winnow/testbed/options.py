@@ -18,6 +18,8 @@ class Options(Struct, frozen=True):
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     follows_real_frames: bool = False  # which `open_run` copies from the header too
     flushes_lines: bool = False  # and this
+    # In a replay on the recorded build, when that was recorded. Any newer code is not that build.
+    recorded_unix_s: float = 0.0
     # The inputs whose commands may fail. If another does, the run gets no verdict.
     may_fail: RecordedFailures | None = None  # None for all
     # Whether to keep watching until `grace` after the last input even if all looks sound, since a

@@ -5,6 +5,7 @@ in and when: that is a scenario, the fuzzer or a replay.
 import errno
 import gc
 import os
+import re
 import secrets
 import time
 import traceback
@@ -89,6 +90,7 @@ _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
 )
 _NEVER = 2**31 - 1
+_CROSS_DEVICE = re.compile(r"[Cc]ross-device link|\bEXDEV\b")
 
 
 class Run:
@@ -393,6 +395,9 @@ class Run:
         if self.testbed.workspace.view.covered:
             with suppress(ControllerError):  # a timekeeper's death has been reported already
                 self._refused_rename = self.testbed.clock.refused_rename()
+            if not self.testbed.clock.tracing:  # then only the controller's own words show it
+                said = (line.text for line in self.testbed.recording.output)
+                self._refused_rename = next(filter(_CROSS_DEVICE.search, said), "")
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
@@ -499,7 +504,7 @@ class Run:
         on_verdict: Callable[[Summary], None] = lambda _summary: None,
     ) -> Summary:
         """Completes the trace. `on_verdict` gets the summary first, in case that fails."""
-        if self.header.target.unfrozen:
+        if self._recorded_files:
             self.stop()
         summary, recording = self.summary(), self.testbed.recording
         recording.write_all()
@@ -530,9 +535,15 @@ class Run:
     def _unfrozen_files(self) -> UnfrozenFiles:
         return unfrozen_among(self.testbed.clock.opened_files(), self.testbed.workspace.folder)
 
+    @property
+    def _recorded_files(self) -> UnfrozenFiles | None:
+        """A recording that was not traced has noted no file, so only its time is known."""
+        unix_s = self.testbed.options.recorded_unix_s
+        return self.header.target.unfrozen or (UnfrozenFiles(unix_s, {}, {}) if unix_s else None)
+
     def _require_the_recorded_files(self) -> None:
         """Keeps a run that has ended from passing, if it has met later code outside its build."""
-        recorded = self.header.target.unfrozen
+        recorded = self._recorded_files
         opened = self.testbed.clock.opened_files() if recorded else {}
         if changed := recorded and first_change(recorded, opened, self.testbed.workspace.folder):
             self.testbed.recording.warn(why := _LATER_CODE.format(changed))
@@ -672,7 +683,7 @@ def _notes_opened_files(header: Header, options: Options) -> bool:
     is_real_time = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
     is_traced = options.orders_timers or not is_real_time
     is_asked = options.notes_opened_files or bool(header.target.unfrozen)
-    return is_asked or (is_traced and header.made_by != "replay")
+    return is_asked or (is_traced and (header.made_by != "replay" or options.recorded_unix_s > 0))
 
 
 def _slept_through_its_start(testbed: Testbed) -> bool:

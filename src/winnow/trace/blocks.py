@@ -36,7 +36,7 @@ class Kind(bytes, Enum):
 
 MAX_BLOCK_BYTES = {
     Kind.HEADER: 8 * 2**20,
-    Kind.FILES: 64 * 2**20,
+    Kind.FILES: 256 * 2**20,  # a target and its judge, each with an old build
     Kind.RECORDS: 32 * 2**20,
     Kind.ATTACHMENTS: 256 * 2**20,
     Kind.SUMMARY: 8 * 2**20,

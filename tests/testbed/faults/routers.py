@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
@@ -70,3 +71,10 @@ def target_file(folder: Path, habits: str = "", check: str = "") -> Path:
         f'[check]\ninvariants = ["crash", "loop", "blackhole"]\n{check}\n'
     )
     return folder
+
+
+def patched(target: Target, old: str, new: str) -> Target:
+    source, *others = target.files
+    assert old.encode() in source.content
+    source = replace(source, content=source.content.replace(old.encode(), new.encode()))
+    return replace(target, files=(source, *others))

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.faults.routers import SETTLE, router, run, target_file, verdict_of
+from tests.testbed.faults.routers import SETTLE, patched, router, run, target_file, verdict_of
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.wording import sentence_of
 from winnow.fixes.comparable import comparable_build
@@ -123,3 +123,37 @@ def test_hosts_whose_moved_link_is_plugged_back_are_excused(tmp_path: Path) -> N
 def test_a_run_that_ends_with_the_controller_down_has_still_judged_outages(tmp_path: Path) -> None:
     trace = run(tmp_path, router(outage_s=0.3), {"do": "controller-stop", "replica": 0})
     assert "hitless" not in trace.summary.idle_invariants
+
+
+def test_a_switch_that_comes_back_excuses_no_hosts_that_are_moved_onto_it(tmp_path: Path) -> None:
+    early = "[writers[it].write(changes_for(it)) for it in writers if it != switch]"
+    target = patched(
+        router("rewrites-late", 0.3), "writer.write(wipe)", f"writer.write(wipe), {early}"
+    )
+    down, up = ({"do": do, "switch": 2} for do in ("switch-down", "switch-up"))
+    assert verdict_of(run(tmp_path, target, down, SETTLE, up)) == "hitless"
+
+
+def test_the_failure_of_a_parallel_link_excuses_no_outage_on_the_other(tmp_path: Path) -> None:
+    network = json.loads((path := Path(_chain(tmp_path, 1))).read_text())
+    network["links"].append({"a": 1, "a_port": 4, "b": 2, "b_port": 4})
+    path.write_text(json.dumps(network))
+    target = router("rewrites-late ignores-ports", 0.3)
+    unused_fails = {"do": "link-down", "a": 1, "b": 2, "a_port": 4}
+    assert verdict_of(run(tmp_path, target, unused_fails, RESET, topology=str(path))) == "hitless"
+
+
+def test_an_outage_in_which_the_controller_keeps_asking_a_peer_does_not_pass(
+    tmp_path: Path,
+) -> None:
+    asks = """line = socket.socket(fileno=os.dup(writer.get_extra_info("socket").fileno()))
+        line.settimeout(9)
+        until_s = time.process_time() + 0.5
+        while time.process_time() < until_s:
+            line.sendall(message(ECHO_REQUEST)), line.recv(999)
+        reroute()"""
+    target = patched(
+        router("rewrites-late", 0.7), "asyncio.get_running_loop().call_later(1, reroute)", asks
+    )
+    target = replace(target, check=replace(target.check, grace_s=30))
+    assert "longer than `outage`" in run(tmp_path, target, RESET).summary.unjudged

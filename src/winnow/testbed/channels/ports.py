@@ -10,6 +10,7 @@ import socket
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
+from itertools import islice, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
 _INODE_COLUMN, _ESTABLISHED = 9, "01"  # in /proc/net/tcp
+_LISTENING = "0A"
 
 
 @cache
@@ -79,6 +81,15 @@ def sockets_in(*tables: str) -> list[ListedSocket]:
     """The sockets of the machine's own network that tables such as "udp6" list."""
     rows = _rows_of(*tables)
     return [ListedSocket(_port_in(it[1]), _port_in(it[2]), it[_INODE_COLUMN]) for it in rows]
+
+
+def tcp_listeners() -> Iterator[ListedSocket]:
+    """The kernel lists these first, and the rest of its table may take long to read."""
+    for table in ("tcp", "tcp6"):
+        with suppress(OSError), Path("/proc/net", table).open() as lines:
+            rows = map(str.split, islice(lines, 1, None))
+            for row in takewhile(lambda row: row[3] == _LISTENING, rows):
+                yield ListedSocket(_port_in(row[1]), 0, row[_INODE_COLUMN])
 
 
 def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:

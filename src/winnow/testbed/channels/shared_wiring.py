@@ -5,12 +5,14 @@ each calling socket. That is enough for TCP between ports that Winnow has chosen
 needs more is refused, and a run in which something slips past a fault gets no verdict.
 """
 
+import os
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
-from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
+from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Door
 from winnow.testbed.channels.owners import far_end, sockets_of
@@ -20,14 +22,17 @@ from winnow.testbed.channels.ports import (
     sockets_in,
     sockets_on,
     tcp_connections,
+    tcp_listeners,
 )
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Entrance
 from winnow.testbed.isolation.stacks import MACHINES_STACK
+from winnow.testbed.processes.reaper import descendants
 from winnow.trace.errors import BadInputError
 
 _LOOK_FOR_SLIPS_EVERY_S = 0.1
+_UNDECLARED_TCP = "a partition cannot stop TCP on a port that is not declared"
 
 
 class SharedWiring(ProcessWiring):
@@ -47,7 +52,7 @@ class SharedWiring(ProcessWiring):
         self._slip = ""
         self._next_look_s = 0.0
         self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
-        self._unknown_callers: set[str] = set()  # the inodes of their sockets
+        self._unknown_calls: list[socket.socket] = []  # those whose callers could not be told
 
     def _make_door(self, endpoint: Endpoint) -> Door:
         stack = MACHINES_STACK
@@ -77,17 +82,23 @@ class SharedWiring(ProcessWiring):
         endpoint = door.endpoint
         inode = str(far_end(call.connection).inode)
         caller = self._holders().get(inode)
+        if caller is None and any(inode in sockets_of(it) for it in self._pids_of_commands()):
+            caller = ProcessId(endpoint.owner.machine, COMMANDS)
         if caller is None:
-            self._unknown_callers.add(inode)
+            self._unknown_calls += [call.connection] if inode != "0" else []
             what = f'some callers of port "{endpoint.channel}" could not be told'
             self.exchange.recording.warn(
                 f"{what}, so no partition applied to them (see docs/networks.md)"
             )
-            if self.exchange.conditions.is_any_cut and not far_end(call.connection).inode:
-                self._note_slip(f"{what} during a partition")  # it has hung up already
+            if self.exchange.conditions.is_any_cut:
+                self._note_slip(f"{what} during a partition")
         caller = caller or ProcessId(endpoint.owner.machine, "")
         dial = self.dial(endpoint.owner, endpoint.real_port)
         self.on_call(Incoming(call, caller, endpoint, dial, may_wait=True))
+
+    def _pids_of_commands(self) -> set[int]:
+        everyone = set(descendants(os.getpid()))
+        return everyone.difference(*map(self.pids_of, self.processes))
 
     def _holders(self) -> dict[str, ProcessId]:
         """Which process holds each socket, by its inode."""
@@ -102,38 +113,43 @@ class SharedWiring(ProcessWiring):
         is_cut = self.exchange.conditions.is_any_cut
         if self._slip or not (is_cut or self._ended_before is not None):
             return
-        if self.poller.real_s >= self._next_look_s or not is_cut:
-            self._look_for_slips()
         if not is_cut:
+            self._look_for_brief_calls()
             self._next_look_s, self._ended_before = 0.0, None
+        elif (began_s := time.monotonic()) >= self._next_look_s:
+            self._look_for_lasting_slips()
+            self._look_for_brief_calls()
+            # On a busy machine the kernel's tables are long.
+            took_s = time.monotonic() - began_s
+            self._next_look_s = began_s + max(_LOOK_FOR_SLIPS_EVERY_S, 10 * took_s)
 
-    def _look_for_slips(self) -> None:
-        self._next_look_s = self.poller.real_s + _LOOK_FOR_SLIPS_EVERY_S
+    def _look_for_lasting_slips(self) -> None:
         holders, udp = self._holders(), sockets_in("udp", "udp6")
         for each in self.addresses.endpoints:
             if any(it.port == each.real_port for it in udp):
                 self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
         # A datagram leaves no sign, so it is enough that two machines wait for some.
-        if (
-            len({holders[it.inode].machine for it in udp if it.inode in holders and not it.peer})
-            > 1
-        ):
+        waiting = {holders[it.inode].machine for it in udp if it.inode in holders and not it.peer}
+        if len(waiting) > 1:
             self._note_slip("a partition cannot stop UDP on a port that is not declared")
-        tcp = sockets_in("tcp", "tcp6")
-        back_doors = {it.port for it in tcp if it.inode in holders and not it.peer}
-        back_doors -= {port for it in {*holders.values()} for port in self.addresses.ports_of(it)}
-        # The kernel lists a closed connection for a minute, but not whose it was.
-        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
-        self._ended_before = ended if self._ended_before is None else self._ended_before
         silences = self.exchange.conditions.silences
-        if ended - self._ended_before or any(
-            near.machine != far.machine and silences(*near, far.machine)
-            for near, far in self.unrecorded_pairs()
-        ):
-            self._note_slip("a partition cannot stop TCP on a port that is not declared")
-        # A caller may have been between two processes, or two descriptors, when it was sought.
-        if not self._unknown_callers.isdisjoint(holders):
+        for near, far in self.unrecorded_pairs():
+            if near.machine != far.machine and silences(*near, far.machine):
+                self._note_slip(_UNDECLARED_TCP)
+        if any(far_end(each).inode for each in self._unknown_calls):
             self._note_slip("a partition cannot stop a connection whose caller could not be told")
+
+    def _look_for_brief_calls(self) -> None:
+        """The kernel lists a closed connection for a minute, but not whose it was."""
+        holders = self._holders()
+        back_doors = {it.port for it in tcp_listeners() if it.inode in holders}
+        back_doors -= {port for it in self.processes for port in self.addresses.ports_of(it)}
+        tcp = sockets_in("tcp", "tcp6") if back_doors else []
+        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
+        if self._ended_before is None:
+            self._ended_before = ended
+        elif ended - self._ended_before:
+            self._note_slip(_UNDECLARED_TCP)
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:
@@ -142,7 +158,7 @@ class SharedWiring(ProcessWiring):
 
     def why_unfaithful(self) -> str:
         if self._ended_before is not None and not self._slip:
-            self._look_for_slips()
+            self._look_for_brief_calls()
         return self._slip
 
     def taken_port_of(self, process: ProcessId) -> int | None:

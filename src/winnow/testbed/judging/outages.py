@@ -13,6 +13,7 @@ An outage is never taken for longer than it surely was. It runs from the last wr
 seen, and only while the controller is idle or on a core, and no message is delayed.
 """
 
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
@@ -37,6 +38,10 @@ from winnow.trace.violation import Witness
 _RESOLUTION_S = 0.1
 _LOOKS_WITHIN_THE_LIMIT = 8
 _MOST_PROBED = 8  # pairs of hosts at a time, since each frame may be flooded
+_TALKED_THROUGH_AN_OUTAGE = (
+    "hosts were cut off for longer than `outage` while the controller's processes talked to each "
+    "other, which may be faster without Winnow between them"
+)
 
 
 @dataclass
@@ -60,6 +65,11 @@ class OutageWatch:
         self._outages: dict[HostFlow, _OpenOutage] = {}
         self._excused: set[HostFlow] = set()
         self._touched: set[str] = set()  # each as in "link 7-9"
+        self._broken: set[str] = set()  # those of them that the controller may think still work
+        self.doubt = ""  # says so if an outage may have been over the limit
+        # The time that an outage has lasted beyond the watch's clock, while messages were relayed.
+        self._relayed_s = self._own_cpu_s = 0.0
+        self._revision_at_count = -1
         self._changed_rules: list[ReachRule] = []
         self._revision = self._seen_changes = -1
         self._look_at_s, self._probe_at_s = inf, 0.0
@@ -94,6 +104,7 @@ class OutageWatch:
         self._look()
         self._excused.clear()
         self._touched.clear()
+        self._broken.clear()
         self._changed_rules.clear()
 
     def across_input(self, line: Line, act: Callable[[], bool]) -> bool:
@@ -107,7 +118,10 @@ class OutageWatch:
         before = self._places_of(line)
         if not act():
             return False
-        self._touched |= before | self._places_of(line)
+        places = before | self._places_of(line)
+        self._touched |= places
+        if line.do != "switch-up":
+            self._broken |= places
         self._changed_rules += rules
         for flow in [each for each in self._outages if self._is_touched(each)]:
             self._end(flow, self._clock_s)
@@ -127,7 +141,9 @@ class OutageWatch:
 
     def note_drops(self, dropped: Iterable[tuple[Channel, bytes]]) -> None:
         ends = (max(channel.source, channel.dest) for channel, _ in dropped)
-        self._touched.update(f"switch {switch}" for switch in ends if switch >= 0)
+        places = {f"switch {switch}" for switch in ends if switch >= 0}
+        self._touched |= places
+        self._broken |= places
 
     def tick(self) -> tuple[Witness, ...]:
         """Call it whenever time has passed or the tables have changed, and never after both.
@@ -146,6 +162,8 @@ class OutageWatch:
         self.longest_s = max(self.longest_s, self._clock_s - oldest.began_s)
         if overdue := self._overdue():
             return self._witnesses(overdue)
+        if self._clock_s - oldest.began_s + self._relayed_s > self.limit_s:
+            self.doubt = _TALKED_THROUGH_AN_OUTAGE
         if self.limit_s < inf and now_s >= self._probe_at_s:
             self._probe()
         return ()
@@ -156,7 +174,7 @@ class OutageWatch:
         passed_s, idled_s = now_s - self._ticked_s, idle_s - self._ticked_idle_s
         self._ticked_s, self._ticked_idle_s = now_s, idle_s
         if self._is_delayed() or not (self._outages or self._look_at_s < inf):
-            self._busy_s, self._cpu_s = 0.0, []
+            self._busy_s, self._cpu_s, self._relayed_s = 0.0, [], 0.0
         else:
             self._clock_s += idled_s + self._worked_s(max(passed_s - idled_s, 0.0))
         if self._revision != self._network.revision:
@@ -172,8 +190,15 @@ class OutageWatch:
         before, busy_s = self._cpu_s, self._busy_s
         self._cpu_s = [used_cpu_s(machine.pids()) for machine in self._deployment.machines]
         self._busy_s = 0.0
-        used_s = (now - then for now, then in zip(self._cpu_s, before, strict=False))
-        return min(max((0.0, *used_s)), busy_s)
+        used_s = [now - then for now, then in zip(self._cpu_s, before, strict=False)]
+        worked_s = min(max((0.0, *used_s)), busy_s)
+        own_before_s = self._own_cpu_s
+        self._own_cpu_s = time.process_time() + used_cpu_s(self._deployment.clock.pids)
+        if used_s and self._revision_at_count == self._network.revision:
+            all_s = sum(used_s) + self._own_cpu_s - own_before_s
+            self._relayed_s += max(min(all_s, busy_s) - worked_s, 0.0)
+        self._revision_at_count = self._network.revision if self._look_at_s == inf else -1
+        return worked_s
 
     def _look(self) -> None:
         """Follows the frames again whose paths may have changed, and begins or ends outages."""
@@ -252,7 +277,7 @@ class OutageWatch:
 
     def _ends_where_touched(self, walk: Walk) -> bool:
         """The controller may have moved the frame to a link whose failure it has yet to hear of."""
-        return not walk.dead_ends or any(each.place in self._touched for each in walk.dead_ends)
+        return not walk.dead_ends or any(each.place in self._broken for each in walk.dead_ends)
 
     def _overdue(self) -> list[HostFlow]:
         began_by_s = self._clock_s - self.limit_s

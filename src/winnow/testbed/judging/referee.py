@@ -122,6 +122,9 @@ class Referee:
         if self._seeks_real_leaks:
             self._leak_watch.note_settled(self._quiet.idle_clock_s)
 
+    def was_sound_after(self, time_s: float) -> bool:
+        return time_s < self._sound_s < inf
+
     def may_be_loading(self, violation: Violation) -> list[Member]:
         """The restarted replicas without which this violation would not count, if nothing shows
         that they have loaded. One may greet its switches, or listen as a standby, before that.
@@ -176,7 +179,9 @@ class Referee:
             for member in deployment.supervisor.members
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
-        return deployment.why_blind or deployment.judge.why_blind or next(losses, "")
+        return (
+            deployment.why_blind or deployment.judge.why_blind or next(losses, self.outages.doubt)
+        )
 
     def _missing_logs(self) -> list[str]:
         """The `logs` that an invariant should have searched, and that no replica has ever had."""

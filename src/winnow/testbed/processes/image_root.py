@@ -5,6 +5,7 @@ run. The run's folder lies in it at the usual path, so that all placeholders kee
 """
 
 import os
+import socket
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -74,11 +75,12 @@ class ImageRoot:
 
 def _hosts_for(layout: Layout, machine: int) -> str:
     """Each process's name is a host name too, as a service's is under Compose."""
-    lines = ["127.0.0.1 localhost"]
-    lines += [f"{layout.ip_of(it)} {layout.name_of(it)}" for it in range(len(layout.groups))]
+    addresses = {layout.name_of(it): layout.ip_of(it) for it in range(len(layout.groups))}
     for process in layout.processes.values():
         machines = layout.machines_of(process)
-        lines.append(
-            f"{layout.ip_of(machine if machine in machines else machines[0])} {process.name}"
-        )
-    return "\n".join(lines) + "\n"
+        addresses[process.name] = layout.ip_of(machine if machine in machines else machines[0])
+    if not layout.uses_addresses:  # then each process finds all the run's ports on its loopback
+        names = [layout.name_of(machine)] if layout.target.routers else addresses
+        addresses = dict.fromkeys([socket.gethostname(), *names], "127.0.0.1")
+    lines = [f"{address} {name}\n" for name, address in addresses.items()]
+    return "".join(["127.0.0.1 localhost\n", *lines])

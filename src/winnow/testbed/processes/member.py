@@ -22,6 +22,7 @@ from winnow.testbed.processes.log_files import LinePattern, LogFile
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
+from winnow.testbed.processes.unflushed import unflushed_lines
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target
@@ -244,7 +245,10 @@ class Member:
         """Reads the logs to their ends, and returns the last lines that have no newline."""
         self.read_logs(is_last=True)
         printed = self.process.last_words if self.process else ""
-        return [each for each in (printed, *(log.last_words for log in self.logs)) if each]
+        lines = [each for each in (printed, *(log.last_words for log in self.logs)) if each]
+        if self.around.target.check.never and self.around.options.flushes_lines:
+            lines += (line for pid in self.pids() for line in unflushed_lines(pid))
+        return lines
 
     def close(self) -> None:
         for log in self.logs:

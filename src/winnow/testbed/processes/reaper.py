@@ -36,6 +36,8 @@ _PR_SET_PTRACER = 0x59616D61
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
+_NEW_IPC, _QUEUES = 0x8000000, b"/dev/mqueue"
+_F_SETFL, _F_SETOWN, _F_SETSIG = 4, 8, 10
 _CAP_NET_ADMIN, _NS_GET_USERNS = 1 << 12, 0xB701
 _MODES_FILE = "/.winnow-modes"
 _LIFELINE = 0
@@ -123,7 +125,7 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
     folder stays outside until the end, and the mounts' sources are reached through that.
     """
     sources = [os.path.realpath(each)[1:] for each in mounts[1::2]]
-    _check(libc.unshare(_NEW_MOUNTS))
+    _check(libc.unshare(_NEW_MOUNTS | _NEW_IPC))
     os.chdir("/")
     os.chroot(root)
     _set_images_modes()
@@ -137,6 +139,8 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
         if not is_folder:
             os.close(os.open(place, os.O_CREAT))
         _check(libc.mount(source, place, None, ctypes.c_ulong(_BIND_WITH_ALL_BELOW), None))
+    if os.path.isdir(_QUEUES):  # noqa: PTH112
+        _check(libc.mount(b"mqueue", _QUEUES, b"mqueue", ctypes.c_ulong(0), None))
     for each in (b"/tmp", folder):
         os.makedirs(each, exist_ok=True)  # noqa: PTH103
     os.chdir(folder)
@@ -201,6 +205,16 @@ def _wait_for(child: int, wakeups: int) -> int | None:
                 return os.waitstatus_to_exitcode(ended[1])
 
 
+def _take_along(group: int, libc: ctypes.CDLL) -> None:
+    """Has the kernel kill a process group when this process ends, even by SIGKILL. Whichever end of
+    the pipe closes first, the other sends its signal.
+    """
+    for end in os.pipe():
+        libc.fcntl(end, _F_SETOWN, -group)
+        libc.fcntl(end, _F_SETSIG, signal.SIGKILL)
+        libc.fcntl(end, _F_SETFL, os.O_ASYNC)
+
+
 def _kill_everything() -> None:
     try:
         while True:
@@ -229,6 +243,7 @@ def main(command: list[str]) -> None:
     child = os.fork()
     if child == 0:
         _become(command, libc)
+    _take_along(child, libc)
     _tell(b" ")
     status = _wait_for(child, wakeups)
     if status is None:

@@ -160,7 +160,7 @@ static void begin_call(struct thread *thread)
     case SYS_fcntl: /* with these it asks the kernel for a signal whenever data comes */
     case SYS_ioctl:
     case SYS_mq_notify:
-        may_wake_unseen = true;
+        may_wake_unseen |= !thread->is_reaper; /* which asks only for a kill at its own end */
         break;
     case SYS_socket:
     case SYS_bind:
