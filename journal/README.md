@@ -87,6 +87,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A network for each process](a-network-for-each-process.md)
 - [A seam for other protocols](a-seam-for-other-protocols.md)
 - [Real routers, with Winnow as the wire](routers.md)
+- [What the documents admitted at 8c64a323: the verdict of one run](admitted-at-8c64a323-testbed.md)
 - [Faults between processes](faults-between-processes.md)
 - [Saying what a network is asked to do](stating-a-policy.md)
 - [A host that nobody could have heard](late-ports.md)
@@ -742,6 +743,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Killing all of Winnow's processes left the controller running](bugs/killing-winnow-left-the-controller.md)
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
+- [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [A controller was blamed while its store was down](bugs/a-lost-store-was-blamed-on-its-controller.md)
+- [A first call that Winnow had refused was blamed on the caller](bugs/a-refused-first-call-was-blamed.md)
+- [A timer's overruns were lost while time was skipped](bugs/a-timers-overruns-were-lost.md)
 - [The timekeeper's own cost used up `grace`](bugs/the-timekeeper-used-up-grace.md)
 - [`winnow tickets` overwrote an edit that was made while it ran](bugs/tickets-overwrote-an-edit-made-while-it-ran.md)
 - [`winnow up` printed no `WINNOW_CA_FILE` for a farm with TLS](bugs/up-printed-no-authority.md)

@@ -4,6 +4,8 @@ import json
 import os
 import re
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -160,3 +162,10 @@ def test_a_known_bug_of_the_database_shows_only_without_its_workaround(
     without = as_json(*words, "--env", "WORKAROUNDS=no", status=1)
     assert without["violation"]["invariant"] == invariant
     assert as_json(*words)["violation"] is None
+
+
+def test_the_check_of_a_recompute_does_not_pass_without_an_answer(tmp_path: Path) -> None:
+    code = f"import sys; sys.path.append({str(OVN)!r}); import check; check._RECOMPUTE_S = 0"
+    command = [sys.executable, "-B", "-c", f"{code}; check.recompute()"]
+    env = {"WORKAROUNDS": "yes", "OVN_NB_DB": "unix:none", "OVN_SB_DB": "unix:none"}
+    assert subprocess.run(command, cwd=tmp_path, env=env, check=False).returncode == 126

@@ -25,7 +25,9 @@ from winnow.testbed.recorder import record
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
 from winnow.trace.targets.reach import ReachRule
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
@@ -314,3 +316,79 @@ def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:
         assert it.stdout and it.stdout.readline() and ours.recv(1)
         it.kill()
         it.communicate(timeout=20)  # the pipe is open for as long as `sleep` lives
+
+
+def test_a_thread_that_dies_with_no_traceback_is_an_exception(tmp_path: Path) -> None:
+    dies = "import threading; sys.tracebacklimit = 0; threading.Thread(target=[].pop).start()"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {dies}; time.sleep(0.1)")
+    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "exception"
+
+
+def _beside(target: Target, helper: ProcessSpec) -> Target:
+    return replace(
+        target, command=(), processes=(ProcessSpec("controller", target.command), helper)
+    )
+
+
+def test_a_controller_is_not_blamed_while_the_only_machine_of_its_store_is_down(
+    tmp_path: Path,
+) -> None:
+    serves = "{python}", "-m", "http.server", "-b", "127.0.0.1", "{web_port}"
+    store = ProcessSpec("store", serves, ports={"web": ChannelSpec("opaque")}, on="stores")
+    asks = "import http.client; call = http.client.HTTPConnection(os.environ['STORE'])"
+    asks += "; call.request('GET', '/'); call.getresponse().read()"
+    target = _beside(patched(router(), AT_NEWS_OF_A_PORT, f"{asks}; {AT_NEWS_OF_A_PORT}"), store)
+    target = patched(target, "del writers[switch]", "await asyncio.sleep(999)")
+    env = target.env | {"STORE": "{web_addresses}"}
+    target = replace(target, machines={"stores": 1}, env=env)
+    lines = LINK_DOWN, SETTLE, LINK_DOWN | {"do": "link-up"}, SETTLE
+    trace = run(tmp_path, target, *lines, {"do": "controller-crash", "replica": 1}, LINK_DOWN)
+    assert "say so in `needs`" in verdict_of(trace)
+
+
+def _calling_a_helper(listens: str, calls: str) -> Target:
+    code = f"import socket, time; time.sleep(5); door = {listens}; time.sleep(999)"
+    helper = ProcessSpec("helper", ("{python}", "-c", code))
+    harm = f"{AT_NEWS_OF_A_PORT}; {calls} and os._exit(1)"
+    return _beside(patched(router(), AT_NEWS_OF_A_PORT, harm), helper)
+
+
+def test_a_refused_first_call_to_a_late_port_is_not_blamed_on_the_caller(tmp_path: Path) -> None:
+    address = "('127.0.0.1', 7000)"
+    target = _calling_a_helper(
+        f"socket.create_server({address})", f"socket.socket().connect_ex({address})"
+    )
+    with pytest.raises(ControllerError, match="before Winnow had found it"):
+        run(tmp_path, target, {"do": "settle", "wait": 10}, LINK_DOWN)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name belongs to one network")
+def test_a_process_is_not_blamed_for_a_call_to_an_abstract_socket_of_its_machine(
+    tmp_path: Path,
+) -> None:
+    target = _calling_a_helper(
+        "socket.create_server(chr(0) + 'door', family=socket.AF_UNIX)",
+        "socket.socket(socket.AF_UNIX).connect_ex(chr(0) + 'door')",
+    )
+    assert verdict_of(run(tmp_path, target, {"do": "settle", "wait": 10}, LINK_DOWN)) != "crash"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a datagram leaves no sign")
+def test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    meet = """if os.environ["ME"] == "1":
+    (back_door := socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", 0))
+    os.symlink(str(back_door.getsockname()[1]), "port")
+def call(*_):
+    with socket.socket(type=socket.SOCK_DGRAM) as caller:
+        caller.connect(("127.0.0.1", int(os.readlink("port"))))
+        caller.send(b"x")
+signal.signal(signal.SIGUSR2, call)
+"""
+    target = patched(router(), "HABITS = ", f"{meet}HABITS = ")
+    target = replace(target, replicas=2, env=target.env | {"ME": "{replica}"})
+    call = {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]}
+    cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
+    assert "cannot stop UDP on a port" in verdict_of(run(tmp_path, target, cut, call, SETTLE, heal))

@@ -405,6 +405,19 @@ class Deployment:
                 return False
         return True
 
+    def why_a_store_may_be_out(self) -> str:
+        """Names a group of machines that the replicas call and that has no majority, or is ""."""
+        groups = self.layout.groups
+        for name in self.target.machines:
+            group = [number for number, each in enumerate(groups) if each == name]
+            is_out = 2 * sum(map(self.is_reachable, group)) <= len(group)
+            if is_out and any(map(self.wiring.is_called_by_a_replica, group)):
+                return (
+                    f'the replicas call the machines "{name}", and had lost most of those (if they '
+                    "cannot do without them, say so in `needs`)"
+                )
+        return ""
+
     def may_judge(self, invariant: DeclaredInvariant) -> bool:
         if not self.answerable_for(invariant):
             return False

@@ -296,6 +296,24 @@ def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> Non
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timekeeper fires it")
+def test_a_controller_that_counts_the_overruns_of_a_timer_is_not_blamed(tmp_path: Path) -> None:
+    code = """
+        import ctypes, signal
+        libc, timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+        libc.timer_create(time.CLOCK_MONOTONIC, None, ctypes.byref(timer))
+        libc.timer_settime(timer, 0, struct.pack("4q", 0, 10**8, 0, 10**8), None)
+        time.sleep(1)
+        signal.sigwait([signal.SIGALRM])
+        overruns = libc.timer_getoverrun(timer)
+
+        def react(switch):
+            assert overruns > 5, "it has lost ticks"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
 def test_a_controller_that_goes_by_the_start_of_a_process_is_not_blamed(tmp_path: Path) -> None:
     code = """
         import subprocess

@@ -82,6 +82,7 @@ class PrivateWiring(ProcessWiring):
         # Both by a machine and a number: the undeclared ports that it has had, and has called.
         self._once_found: set[tuple[int, int]] = set()
         self._missed: dict[tuple[int | None, int], str] = {}
+        self._refused_once: set[tuple[ProcessId, int]] = set()
         self._bounces: list[Bounces] = []
         self._bounced: dict[tuple[ProcessId, Address], None] = {}  # the latest come last
 
@@ -150,6 +151,7 @@ class PrivateWiring(ProcessWiring):
         endpoint, caller = door.endpoint, door.caller
         assert caller
         self._ports[endpoint].host = call.called_host
+        self._refused_once.discard((caller, endpoint.real_port))
         if not endpoint.channel and COMMANDS not in (caller.name, endpoint.owner.name):
             self._unrecorded.add((caller, endpoint.owner))
         dial = Dial(door.far_stack, [call.called_host], endpoint.real_port, call.source)
@@ -282,7 +284,8 @@ class PrivateWiring(ProcessWiring):
         for each in listeners:
             self._find_undeclared(each)
         if (stack, ANY_HOST, number) in self._doors or (stack, *called) in self._doors:
-            return  # it will get through if it tries again, as after any call that came too soon
+            self._refused_once.add((caller, number))  # it will get through if it tries again
+            return
         self._note_missed(caller, called, listeners, MACHINES_STACK.has_listener(called))
 
     def _note_missed(
@@ -344,7 +347,13 @@ class PrivateWiring(ProcessWiring):
             self._follow_bounces()
         for process in self._alive if self._missed.keys() - self._once_found else ():
             self._find_undeclared(process)
-        return sorted({text for key, text in self._missed.items() if key not in self._once_found})
+        missed = {text for key, text in self._missed.items() if key not in self._once_found}
+        missed |= {
+            f'"{caller.name}" called port {number} before Winnow had found it, and was refused '
+            "(list that port under its process's `ports`)"
+            for caller, number in self._refused_once
+        }
+        return sorted(missed)[:_MOST_MISSED_CALLS]
 
     def unrecorded_pairs(self) -> Iterator[tuple[ProcessId, ProcessId]]:
         return iter(self._unrecorded)

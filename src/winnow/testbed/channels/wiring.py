@@ -88,6 +88,15 @@ class ProcessWiring(ABC):
         has_a_port = any(each.owner.machine == machine for each in self.addresses.endpoints)
         return has_a_port or any(each.source == ~machine for each in self._used.values())
 
+    def is_called_by_a_replica(self, machine: int) -> bool:
+        replicas = {~each for each in range(self.addresses.layout.target.replicas)}
+        ports = {each.channel for each in self.addresses.endpoints if each.owner.machine == machine}
+        return any(
+            each.dest == ~machine and each.source in replicas and each.route.channel in ports
+            for each in self._used.values()
+            if each.route
+        )
+
     def set_awaited(self, endpoint: Endpoint, is_awaited: bool) -> None:
         (self.awaited.add if is_awaited else self.awaited.discard)(endpoint)
 

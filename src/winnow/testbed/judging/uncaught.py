@@ -35,6 +35,7 @@ _DEATHS = (
 # Python's `threading` and `multiprocessing` use words that anybody's `except` clause might log too.
 # But a traceback begins at the frame that caught the exception, and theirs begin in the runtime.
 _COMMON_WORDS = r"Exception in thread .{1,200}:(?:$|\\n|Traceback)|Process .{1,200}:$"
+_WORDS_OF_THREADING = re.compile(r"Exception in thread .{1,200}:")
 _DEATH = re.compile("|".join([*_DEATHS, f"(?P<common>{_COMMON_WORDS})"]))
 _STEP_OF_A_TRACEBACK = re.compile(
     r"(?P<top>Traceback \(most recent call last\):)"
@@ -92,6 +93,8 @@ class DeathReader:
             self._lines.append(line if found else line[:_LONGEST_LINE])
             for step in _STEP_OF_A_TRACEBACK.finditer(line):
                 is_cut = step["error"] and self._frames == _FRAMES_OF_A_CUT_TRACEBACK
+                # With `sys.tracebacklimit` at 0, the error follows the runtime's words at once.
+                is_cut = is_cut or (step["error"] and self._follows_the_runtimes_words())
                 is_over = step["top"] or step["error"]
                 self._frames = 0 if is_over else self._frames + int(step["repeats"] or 1)
                 if is_cut or (step["runtime"] and self._last_step == "top"):
@@ -100,6 +103,9 @@ class DeathReader:
                 if not step["error"]:
                     self._last_step = "top" if step["top"] else "frame"
         return []
+
+    def _follows_the_runtimes_words(self) -> bool:
+        return len(self._lines) > 1 and bool(_WORDS_OF_THREADING.fullmatch(self._lines[-2]))
 
 
 def read_uncaught(log: Sequence[str]) -> Uncaught:

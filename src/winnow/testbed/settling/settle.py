@@ -206,6 +206,10 @@ def settle(
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
                     return Settled(None, unjudged=_CALL_WAITS)
+                is_built_in = violation.invariant in testbed.target.check.invariants
+                if is_built_in and (why := testbed.why_a_store_may_be_out()):
+                    why = f'"{violation.invariant}" did not hold, but {why}'
+                    return Settled(None, unjudged=RunOutcome(Reason.UNCONFIRMED, why))
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
     return Settled(testbed.crash)
 
