@@ -5,8 +5,7 @@
  * A ledger is a set of writes, with one bit for each. Any step may be put off for any length of
  * time, which stands for every pause, partition and absence. The leader is left out: any write may
  * be proposed, and once a store has been reverted, so may a rival for the same place in the ledger.
- * There is no clock. A revert that its store notices is just an old disk, and test_witnesses.py
- * tests which are noticed.
+ * There is no clock, so test_witnesses.py tests which reverts are noticed.
  *
  * These must be defined, and bound a check.
  *
@@ -18,6 +17,7 @@
  *               counts for no more. So each crash is put off until the moment of the store's return
  *   BAD_DISKS   empty or old at a time
  *   REVERTS     of a store with its memory, by any length of time, which nobody notices
+ *   LONG_REVERTS which their stores notice before anyone counts on them. Each is a bad disk too
  *   TRIES       to start an epoch, of which WORDS may be an operator's (`--go-on`)
  *   HANGS       of a launcher
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
@@ -291,8 +291,9 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
         two = COUNT(IS_LEVEL) - HOLDERS;
         EACH {
             if
-            :: REVERTS && IS_LEVEL(i) && one < HOLDERS -> store[i].holds = true; one++
-            :: REVERTS && IS_LEVEL(i) && two > 0 -> two--
+            :: (REVERTS || LONG_REVERTS) && IS_LEVEL(i) && one < HOLDERS ->
+                store[i].holds = true; one++
+            :: (REVERTS || LONG_REVERTS) && IS_LEVEL(i) && two > 0 -> two--
             :: else
             fi
         }
@@ -357,6 +358,17 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
         :: true
         fi;
         done() }
+#if LONG_REVERTS
+    :: atomic { !is_calm && reverts < LONG_REVERTS && MAY_GO_BAD(_pid) ->
+        reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
+        stop(me); me.is_bad = true; i = _pid; go_back();
+#ifdef WITHOUT_WITNESSES
+        me.is_sure = true;
+#else
+        me.is_sure = false;
+#endif
+        done() }
+#endif
     od
 }
 

@@ -1,5 +1,7 @@
 """What the tests of the stores save, and how they check that it is still there."""
 
+import pytest
+
 from bench.storage.rig import Rig, patiently
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.storage.access.lease import Lease
@@ -28,9 +30,16 @@ async def assert_saved(rig: Rig, blob_id: str) -> None:
 
 
 async def assert_saved_without(rig: Rig, blob_id: str, first: str, second: str) -> None:
-    """Kills two stores of a farm of five voters, whose ledger answers only until the second."""
+    """Kills two stores of a farm of five voters, and starts the second again.
+
+    The ledger must answer with one lost, and must wait with two.
+    """
     await rig.kill(first)
     assert await entries_of(rig) == ENTRIES
     await rig.kill(second)
     async with rig.client("reader") as storage:
         assert await patiently(lambda: storage.blobs.get(blob_id)) == BLOB
+        with pytest.raises(TimeoutError):
+            await patiently(lambda: storage.ledger.append("two-lost", [b"x"], EMPTY, "once"), 3)
+    rig.start(second)
+    assert await entries_of(rig) == ENTRIES

@@ -18,11 +18,14 @@ pytestmark = pytest.mark.anyio
 RESUMPTION_S = 30
 
 
-@pytest.mark.parametrize("step", ["fence", "reserve", "adopt", "start"])
+@pytest.mark.parametrize(
+    ("count", "step"),
+    [(5, "reserve"), (5, "start"), (6, "fence"), (6, "reserve"), (6, "adopt"), (6, "start")],
+)
 async def test_a_quorum_goes_on_if_the_store_that_replaces_a_lost_leader_is_lost_too(
-    tmp_path: Path, step: str
+    tmp_path: Path, count: int, step: str
 ) -> None:
-    async with running_voters(tmp_path, 6) as farm:
+    async with running_voters(tmp_path, count) as farm:
         deposed, successor, *others = await farm.whole()
         await farm.write(deposed, "before")
         is_lost = asyncio.Event()
@@ -35,14 +38,18 @@ async def test_a_quorum_goes_on_if_the_store_that_replaces_a_lost_leader_is_lost
         farm.before_a_call = lose_the_successor
         await farm.kill(deposed)
         await until(is_lost.is_set)
+        if count == 5:  # They have no quorum until one is back.
+            assert not await farm.try_to_write(others, "refused")
+            await farm.start(deposed)
         await farm.write(others[0], "after", RESUMPTION_S)
         assert await farm.entries(others[0]) == ["before", "after"]
 
 
+@pytest.mark.parametrize("count", [5, 6])
 async def test_a_quorum_goes_on_if_two_are_lost_after_all_have_begun_the_epoch(
-    tmp_path: Path,
+    tmp_path: Path, count: int
 ) -> None:
-    async with running_voters(tmp_path, 6) as farm:
+    async with running_voters(tmp_path, count) as farm:
         await farm.write("store1", "before")
         await farm.kill(*farm.names)
         is_released = asyncio.Event()
@@ -59,6 +66,8 @@ async def test_a_quorum_goes_on_if_two_are_lost_after_all_have_begun_the_epoch(
         await until(lambda: all(farm.report(name).leader for name in farm.names))
         await farm.kill("store1", "store2")
         is_released.set()
+        if count == 5:  # They have no quorum until one is back.
+            await farm.start("store2")
         assert await farm.entries("store3", RESUMPTION_S) == ["before"]
 
 

@@ -14,7 +14,10 @@ from pathlib import Path
 import pytest
 
 MODEL = Path(__file__).with_name("epochs.pml")
-BOUNDS = ("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "HANGS", "UNFIT", "LOST", "UPGRADE")
+BOUNDS = (
+    *("WRITES", "BAD_DISKS", "TRIES", "WORDS", "REVERTS", "LONG_REVERTS"),
+    *("HANGS", "UNFIT", "LOST", "UPGRADE"),
+)
 SWITCHES = ("SLOW_RETURNS", "SLOW_FENCES", "LATE_CRASHES", "GROWTH", "REPLACEMENT", "QUICK_TRIES")
 
 # Crashes are not limited unless CRASHES is given. The larger checks have them in this cheaper form.
@@ -25,6 +28,8 @@ FIVE = "VOTERS=5 UPGRADE=1 WRITES=1 BAD_DISKS=2 TRIES=1"
 UNFIT_STORES = f"{FIVE} UNFIT=1 SLOW_FENCES=1"
 WORDS = f"VOTERS=6 WRITES=1 BAD_DISKS=1 TRIES=1 WORDS=1 {LATE_CRASHES}"
 REVERTS = f"VOTERS=6 WRITES=2 REVERTS=1 TRIES=1 {LATE_CRASHES}"
+LONG_REVERTS = f"{NEW_EPOCHS} LONG_REVERTS=1 {LATE_CRASHES}"
+RETURNS_AFTER_A_REVERT = f"{RETURNS} LONG_REVERTS=1"
 REVERTS_OF_FIVE = f"VOTERS=5 WRITES=2 REVERTS=1 BAD_DISKS=1 TRIES=1 {LATE_CRASHES}"
 # With three acknowledgements a revert can undo a write, which must then be found on some disk.
 UNDONE_WRITES = "VOTERS=5 UPGRADE=1 WRITES=2 REVERTS=1 ONLY_SETTING_ASIDE"
@@ -35,6 +40,8 @@ TWO_REPLACEMENTS = f"VOTERS=6 REPLACEMENT=2 BAD_DISKS=2 TRIES=3 QUICK_TRIES=1 {L
 A_LIST_SAVED_ALONE = f"{TWO_REPLACEMENTS} UNFIT=1"
 AFTER_HANGS = "VOTERS=6 WRITES=1 BAD_DISKS=1 HANGS=1 LOST=1 PROGRESS"
 AFTER_FAILED_STARTS = "VOTERS=6 TRIES=1 LOST=2 PROGRESS"
+AFTER_BAD_DISKS = "VOTERS=6 WRITES=1 BAD_DISKS=2 LONG_REVERTS=1 HANGS=1 PROGRESS"
+AFTER_FAILED_STARTS_OF_FIVE = "VOTERS=5 WRITES=1 BAD_DISKS=1 TRIES=1 PROGRESS"
 AFTER_WORDS = "VOTERS=5 WRITES=1 TRIES=1 WORDS=1 PROGRESS"
 
 A_LOSS, A_STANDSTILL = "assertion violated", "acceptance cycle"
@@ -46,7 +53,8 @@ pytestmark = pytest.mark.skipif(
 
 def check(settings: str, folder: Path) -> str:
     """What Spin's verifier prints."""
-    defaults = [f"{bound}=0" for bound in (*BOUNDS, *SWITCHES) if f"{bound}=" not in settings]
+    given = {each.partition("=")[0] for each in settings.split()}
+    defaults = [f"{bound}=0" for bound in (*BOUNDS, *SWITCHES) if bound not in given]
     definitions = [f"-D{each}" for each in (*defaults, *settings.split())]
     is_about_progress = "PROGRESS" in settings
     # The sorting of the stores is beyond Spin's own reduction of the states.
@@ -63,7 +71,8 @@ def check(settings: str, folder: Path) -> str:
     [
         *(RETURNS, NEW_EPOCHS, FIVE, WORDS, REVERTS, REVERTS_OF_FIVE, GROWTH, REPLACEMENT),
         *(TWO_REPLACEMENTS, UNFIT_STORES, AFTER_HANGS, AFTER_FAILED_STARTS, AFTER_WORDS),
-        UNDONE_WRITES,
+        *(UNDONE_WRITES, LONG_REVERTS, RETURNS_AFTER_A_REVERT, A_LIST_SAVED_ALONE),
+        *(AFTER_BAD_DISKS, AFTER_FAILED_STARTS_OF_FIVE),
     ],
 )
 def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Path) -> None:
@@ -78,6 +87,7 @@ def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Pa
     [
         ("THE_FRESH_WRITE", RETURNS, A_LOSS),
         ("HOLDING", REVERTS, A_LOSS),
+        ("WITNESSES", LONG_REVERTS, A_LOSS),
         ("DOUBT", NEW_EPOCHS, A_LOSS),
         ("ASKING_THE_UNFIT", UNFIT_STORES, A_LOSS),
         ("THE_LEAST_VERSION", RETURNS, A_LOSS),

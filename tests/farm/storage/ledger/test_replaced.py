@@ -169,6 +169,30 @@ async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
     assert not old.has_taken_part()
 
 
+async def test_an_old_machine_of_five_neither_stands_in_nor_starts_an_epoch(rig: Rig) -> None:
+    """In the end two disks are empty, and the others have lost their lists of the stores."""
+    old = await replace(rig, "store1")
+    await voting(rig, *STORES)
+    await rig.kill("store5")
+    await save_things(rig)
+    await rig.kill("store1")
+    with old.running(HEEDLESS):
+        await old.says("waiting")
+        async with connect(old.access, rig.farm.folder_of("outdated")) as storage:
+            with pytest.raises(TimeoutError):
+                await patiently(lambda: storage.ledger.append("more", ENTRIES, EMPTY, "once"), 10)
+        await rig.kill(*STORES)
+        rig.wipe("store2", "store3")
+        for path in rig.farm.folder.glob("nodes/*/members-*"):
+            path.unlink()
+        rig.start(*STORES[1:])
+        await old.says("no epoch could be started")
+        await rig.wait_for(lambda report: "waiting for store1" in report.detail, *STORES[1:])
+        rig.start("store1")
+        assert await entries_of(rig) == ENTRIES
+    assert not old.has_taken_part()
+
+
 async def test_a_store_that_is_replaced_while_it_leads_stops_and_a_client_follows_by_itself(
     six: Rig,
 ) -> None:
@@ -313,6 +337,9 @@ async def test_a_farm_of_five_gets_its_sixth_voter_with_no_restart_of_the_others
     rig.start("store6")
     reports = await voting(rig, *STORES, "store6")
     assert all(each.head and each.head.epoch.voter_count == 6 for each in reports.values())
+    await rig.kill("store1", "store2")
+    async with rig.client() as storage:
+        await patiently(lambda: storage.ledger.append("two-lost", [b"x"], EMPTY, "once"), 30)
 
     # No old configuration takes it back to five, which would wait for store1.
     await rig.kill(*STORES, "store6")

@@ -22,6 +22,28 @@ RESUMPTION_S = 30
 
 
 @pytest.mark.parametrize("is_the_leader", [False, True])
+async def test_five_stores_lose_nothing_to_a_short_revert_an_empty_disk_and_a_lost_store(
+    tmp_path: Path, is_the_leader: bool
+) -> None:
+    async with running_voters(tmp_path, 5) as farm:
+        leader, follower, wiped, holder, laggard = await farm.whole()
+        reverted, lost = (leader, follower) if is_the_leader else (follower, leader)
+        revert = farm.snapshot(reverted, is_noticed=False)
+        farm.cut_off([laggard])
+        await farm.write(leader, "forgotten")
+        await farm.kill(lost, wiped)
+        await revert()
+        shutil.rmtree(farm.folder / wiped)
+        farm.cut_off([])
+        await farm.start(wiped)
+        # A leader may notice its revert. Two of the four are then in doubt, and they wait.
+        await until(lambda: farm.report(wiped).is_whole or not farm.report(reverted).is_sure)
+        await farm.start(lost)
+        await farm.write(reverted, "later", RESUMPTION_S)
+        assert await farm.entries(holder) == ["forgotten", "later"]
+
+
+@pytest.mark.parametrize("is_the_leader", [False, True])
 async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
     tmp_path: Path, is_the_leader: bool
 ) -> None:

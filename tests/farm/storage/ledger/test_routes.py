@@ -172,6 +172,13 @@ async def test_stores_that_say_they_are_whole_can_lose_any_two(six: Rig) -> None
         await assert_writes_resume(six)
 
 
+async def test_the_last_four_of_five_work_though_two_of_them_lack_a_route(rig: Rig) -> None:
+    peer, *_, lost = await followers(rig)
+    async with dead_route(rig, await rig.leader(), peer, "system"):
+        await rig.kill(lost)
+        await assert_writes_resume(rig)
+
+
 async def test_stores_that_say_they_are_whole_carry_the_bus_between_all(rig: Rig) -> None:
     await rig.whole(*STORES)
     async with dead_route(rig, "store2", "store3", "bus"):
