@@ -288,7 +288,7 @@ class Deployment:
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
-        if why := self.proxy.why_to_blame() or self.full_disks.doubt:
+        if why := self.proxy.why_to_blame() or self.network.why_unfaithful or self.full_disks.doubt:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def restart_the_crashed(self) -> None:

@@ -17,7 +17,7 @@ from winnow.fabric.switches.datapath import Datapath, Effects
 from winnow.fabric.switches.multipart import answer_multipart
 from winnow.fabric.switches.pipeline import Forwarding, Passage
 from winnow.fabric.switches.ports import PORT_ADDED, PORT_MODIFIED, Port
-from winnow.fabric.switches.tables import REMOVED_HARD, Rule
+from winnow.fabric.switches.tables import DELETE, REMOVED_HARD, Rule
 from winnow.protocols.openflow import type_name
 
 FEATURES = Layout("!QIBB2xII")
@@ -25,6 +25,7 @@ _CONFIG = Layout("!HH")
 _FLOW_TABLE_PORT_AND_GROUP_STATISTICS = 0b1111
 _BARRIER_REPLY_START = wire.encode("BARRIER_REPLY", 0, b"")[:4]
 _EXPERIMENTERS_COMMANDS = (struct.pack("!4sI", b"ONF", 2301), struct.pack("!II", 0x2320, 13))
+_FLOW_COMMAND = slice(25, 26)
 _HELLO = wire.encode("HELLO", 0, struct.pack("!HHI", 1, 8, 1 << wire.VERSION))
 
 
@@ -165,7 +166,10 @@ class Switch(Datapath):
         error, name = refusal.error, type_name(int.from_bytes(message[1:2]))
         if refusal.warning:
             self.effects.warning = f"{name} got {error.name}: {refusal.warning}"
-        self.effects.is_unfaithful = isinstance(refusal, UnsupportedError)
+        # A request or a delete could only have named entries that the switch does not have.
+        deletes = name == "FLOW_MOD" and message[_FLOW_COMMAND] >= bytes([DELETE])
+        is_harmless = (deletes and error is Error.MATCH_BAD_FIELD) or name == "MULTIPART_REQUEST"
+        self.effects.is_unfaithful = isinstance(refusal, UnsupportedError) and not is_harmless
         # If an error were answered with an error, the two sides could go on for ever.
         if name != "ERROR":
             quoted = refusal.warning.encode() if error is Error.HELLO_INCOMPATIBLE else message
