@@ -9,6 +9,7 @@ from tests.fabric import messages as of
 from tests.fabric.rig import Rig
 from tests.testbed.faults.routers import patched, router, run, verdict_of
 from tests.testbed.test_fair_verdicts import LINK_DOWN
+from winnow.testbed.errors import ControllerError
 
 PUSH_MPLS = pack("!HHH2x", 19, 8, 0x8847)
 
@@ -51,3 +52,18 @@ def test_a_mistake_or_a_question_about_an_extension_takes_no_verdict_away() -> N
     rig.send(of.flow_mod(of.match(ipv4_dst=1)), of.message(4, pack("!III", 0x2320, 16, 2)))
     assert len(rig.network.warnings) == 2
     assert not rig.network.why_unfaithful
+
+
+def test_to_ask_for_entries_that_cannot_be_there_takes_no_verdict_away() -> None:
+    rig, unknown = Rig(), of.match(pbb_isid=1)
+    rig.send(of.flow_statistics(unknown), of.flow_mod(unknown, command=of.DELETE))
+    assert len(rig.network.warnings) == 2
+    assert not rig.network.why_unfaithful
+
+
+def test_a_controller_is_not_blamed_for_giving_up_after_an_unsupported_entry(
+    tmp_path: Path,
+) -> None:
+    target = patched(router(), "+ output(port) if", "+ output(0xFFFFFFFA) if")
+    with pytest.raises(ControllerError, match="only because switch"):
+        run(tmp_path, patched(target, "note_port(switch, body[8:])", "os._exit(1)"), LINK_DOWN)
