@@ -123,6 +123,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What four of six cannot bear](what-four-of-six-cannot-bear.md)
 - [An identity for each store](an-identity-for-each-store.md)
 - [One record of the members](one-record-of-the-members.md)
+- [What 8c64a323 admitted about the stores, machines and tokens](admitted-at-8c64a323-stores.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)
 - [An independent check of agents, rounds and group commit](a-check-of-agents-and-rounds.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A successor took an old machine that had been silent for 5 s for one that is gone.
 
-**Fix.** Most machines are replaced because they are gone, so to wait for each would be of no use. But a blob can hide only if three stores are empty at once. A store that starts with an empty disk now notes that there, until it has refilled. If three have such a note, and one of them has an old machine, they answer "unavailable" and are not whole. That ends when an old machine has handed over its blobs, or all are declared erased (`blobs/refill.py`).
+**Fix.** Most machines are replaced because they are gone, so to wait for each would be of no use. But a blob can hide only if three stores are empty at once. A store that starts with an empty disk now notes that there, until it has refilled. If three have such a note, and one of them has an old machine, they answer "unavailable" and are not whole. That ends when an old machine has handed over its blobs, or all are declared erased (`blobs/refill.py`). At first this also held up a new farm in whose files a store had been replaced. Nobody waits if all the other voters are empty too, and began after the replacement.
 
 `configure` also counted only the replacements of one command, so three commands passed its check. It now counts every old machine that is not declared erased, as it did for voters.
 

@@ -172,6 +172,16 @@ async def test_three_empty_stores_wait_for_word_of_an_old_machine_even_after_a_r
             await patiently(lambda: blobs.get(blob_id(b"never saved")))
 
 
+async def test_a_new_farm_waits_for_no_machine_that_was_replaced_before_its_first_start(
+    tmp_path: Path,
+) -> None:
+    with contextlib.closing(BlobRig(tmp_path, stores=6)) as new:
+        for name in SIX[:2]:
+            new.farm.replace_store(name)
+        await new.start(*SIX)
+        await until_it_says(new, "", *SIX)
+
+
 async def test_no_copy_counts_under_a_record_that_no_quorum_of_the_voters_has(rig: BlobRig) -> None:
     rig.add_store()
     await rig.start("store7")

@@ -10,6 +10,7 @@ waits for an old machine, which is usually gone. With three, a blob may be on no
 
 No comparison can show that. So all three go on refilling, and do not say of any blob that they have
 no copy, until an old machine has handed over its blobs, or both are declared erased.
+A new farm does not wait for a machine that was replaced before its first start.
 """
 
 import asyncio
@@ -20,13 +21,13 @@ from pathlib import Path
 from winnow.farm.config import COPIES
 from winnow.farm.service import write_private
 from winnow.farm.storage.access.members import Members
-from winnow.farm.storage.blobs.remote import CallFailedError, KnownStores, RemoteStore
+from winnow.farm.storage.blobs.remote import CallFailedError, KnownStores, RemoteStore, Stock
 
 LOOK_EVERY_S = 0.25
 
 
 class Refill:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, members: Members) -> None:
         """`root` is the store's blobs/. A file there keeps the state over a restart."""
         self._marker = root / "refilling"
         names = set[str]()
@@ -35,10 +36,16 @@ class Refill:
         self.is_under_way = not names or self._marker.name in names
         self.awaited: tuple[str, ...] = ()  # the stores for whose old machines it waits
         self._may_be_one_of_three = True
-        if not names:
+        # The identities of the replacements that were members when this store began.
+        self.began_with = tuple(it.identity for it in members.stores if it.is_a_replacement)
+        if names:
+            self.began_with = ()
+            with contextlib.suppress(OSError):
+                self.began_with = tuple(self._marker.read_text(errors="replace").split())
+        else:
             with contextlib.suppress(OSError):  # such a disk takes no copy either, and stays empty
                 root.mkdir(parents=True, exist_ok=True)
-                write_private(self._marker, b"")
+                write_private(self._marker, " ".join(self.began_with).encode())
 
     def may_miss_blobs(self, members: Members) -> bool:
         has_old_machines = any(map(members.has_an_old_machine, members.stores))
@@ -50,32 +57,38 @@ class Refill:
             self._marker.unlink()
 
     async def run(
-        self, stores: KnownStores, members: Callable[[], Members], is_checked: Callable[[], bool]
+        self,
+        name: str,
+        stores: KnownStores,
+        members: Callable[[], Members],
+        is_checked: Callable[[], bool],
     ) -> None:
         """Ends the refill when it may. `is_checked` is as in `Repairer`."""
         while self.is_under_way:
             if any(map(members().has_an_old_machine, stores.members.stores)):
-                await self._ask_the_others(stores)
+                await self._ask_the_others(name, stores)
             if is_checked() and not self.may_miss_blobs(stores.members):
                 self.end()
             await asyncio.sleep(LOOK_EVERY_S)
         self.awaited = ()
         await asyncio.Event().wait()
 
-    async def _ask_the_others(self, stores: KnownStores) -> None:
-        is_refilling: dict[str, bool] = {}
+    async def _ask_the_others(self, name: str, stores: KnownStores) -> None:
+        stocks: dict[str, Stock] = {}
 
         async def ask(store: RemoteStore) -> None:
             with contextlib.suppress(CallFailedError):
-                is_refilling[store.name] = (await store.stock()).is_refilling
-
-        def awaited(are_silent_ones_refilling: bool) -> tuple[str, ...]:
-            members = stores.members
-            empty = [
-                it for it in members.stores if is_refilling.get(it.name, are_silent_ones_refilling)
-            ]
-            replaced = tuple(store.name for store in empty if members.has_an_old_machine(store))
-            return replaced if len(empty) >= COPIES else ()
+                stocks[store.name] = await store.stock()
 
         await asyncio.gather(*map(ask, stores))
-        self.awaited, self._may_be_one_of_three = awaited(False), bool(awaited(True))
+        members = stores.members
+        replaced = {store.name for store in members.stores if members.has_an_old_machine(store)}
+        empty = {store for store in stocks if stocks[store].is_refilling}
+        silent = {store.name for store in members.stores} - stocks.keys()
+        self.awaited = tuple(sorted(empty & replaced)) if len(empty) >= COPIES else ()
+        doubtful = empty | silent
+        self._may_be_one_of_three = len(doubtful) >= COPIES and bool(doubtful & replaced)
+        # The other stores of a new farm wait for the replaced ones, so each of those sees this.
+        as_new = {it for it in empty if members.named(name).identity in stocks[it].began_with}
+        if name in replaced and {store.name for store in members.voters} - replaced <= as_new:
+            self.end()

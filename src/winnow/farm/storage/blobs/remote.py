@@ -103,6 +103,7 @@ class Stock(Struct, frozen=True):
     fault: str = ""
     awaits_a_handover: bool = False  # from the machine that it has replaced (see handover.py)
     is_refilling: bool = False  # it began with an empty disk (see refill.py)
+    began_with: tuple[str, ...] = ()  # as in `Refill`
     awaited: tuple[str, ...] = ()  # the stores whose old machines may have a blob's only copies
     zones: dict[str, str] = {}  # by store, as they were in its last comparison
     write_error: str = ""  # why it cannot make a file on its disk

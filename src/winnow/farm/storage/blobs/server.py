@@ -318,7 +318,12 @@ class BlobServer:
                 is_checked=self.repairer.is_checked,
             )
         if self.refill is not None and self.refill.is_under_way:
-            stock = msgspec.structs.replace(stock, is_refilling=True, awaited=self.refill.awaited)
+            stock = msgspec.structs.replace(
+                stock,
+                is_refilling=True,
+                began_with=self.refill.began_with,
+                awaited=self.refill.awaited,
+            )
         return web.Response(body=msgspec.json.encode(stock))
 
 
@@ -361,13 +366,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         members = following_the_launcher(stores, folder, config.access.farm_id)
         upkeep: list[Callable[[], AnyCoroutine]]
         if config.bucket is None:
-            refill = Refill(folder / "blobs")
+            refill = Refill(folder / "blobs", members())
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
             server = BlobServer(config, name, copies, gatekeeper, quotas)
             server.repairer = repairer = Repairer(name, copies, stores)
             server.refill = refill
             upkeep = [repairer.keep_whole, copies.keep_trying_to_write]
-            upkeep.append(partial(refill.run, stores, members, lambda: repairer.is_checked))
+            upkeep.append(partial(refill.run, name, stores, members, lambda: repairer.is_checked))
         else:
             from winnow.farm.storage.blobs.bucket import BlobBucket  # its library takes 16 MB
 

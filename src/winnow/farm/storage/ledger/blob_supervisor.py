@@ -109,7 +109,8 @@ class BlobSupervisor:
         members, root = self.members(), self._folder / "blobs"
         own, successor = (each.named(self._name) for each in (Members.of(self._access), members))
         # It cannot speak for a machine that came after it, or for one whose blobs it never got.
-        had_all = own.incarnation + 1 >= successor.incarnation and not Refill(root).is_under_way
+        is_the_last = own.incarnation + 1 >= successor.incarnation
+        had_all = is_the_last and not Refill(root, members).is_under_way
         async with remote_stores(members.applied_to(self._access)) as stores:
             stores.learn(members)
             await hand_over(self._name, BlobFolder(root, 0), stores)
