@@ -4,8 +4,8 @@
 
 **Cause.** A correct build gives the same four starts on a machine that lacks a library. To leave such a campaign unjudged would let one sick machine spoil them all.
 
-**Fix.** The next worker first starts the build 12 times. A failure after a good start stands, since that machine can run it.
+**Fix.** The next worker first starts the build 12 times. A failure after a good start stands, since that machine can run it. The lost start is in the job's record, so a takeover does not forget it.
 
-**Cost, and what is left.** Up to two minutes for each run that a sick machine has lost. A coordinator that takes the job over does not know of the lost start. A timed night relies on its many runs.
+**Cost, and what is left.** Up to two minutes for each run that a sick machine has lost. A timed night relies on its many runs.
 
-**Test.** `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`.
+**Test.** `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`, `test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over`.

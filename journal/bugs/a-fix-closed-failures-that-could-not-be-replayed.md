@@ -10,6 +10,8 @@
 
 A night replays, once, whatever has joined a fixed bug since its last clean check.
 
+An independent attempt to break this found three flaws, which are fixed too. The new bug lost the old one's mute. Of two checks at once, the second could not split a failure off, and said `still there`. And a duplicate that had been unsorted until a late result was taken for replayed.
+
 **Cost.** After the retention, a true fix takes two checks, and nights are unjudged until somebody mutes the entry that is left. A failure whose original is gone is still judged by its result, if it has one.
 
 **Test.** `test_a_fix_closes_no_failure_whose_trace_was_deleted`, `test_packed_failures_that_the_retention_has_deleted_are_left_open`, `test_a_failure_that_joins_a_fixed_bug_is_replayed_in_the_next_night`. `test_a_failure_of_a_build_with_other_replicas_does_not_keep_a_bug_open` now expects the first check to be inconclusive.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a machine's clean runs in a night count as lost, its unchecked run of a campaign is made again, and it is neither an accuser nor a witness.
 
-**Cost.** To revoke machines that have made over 15% of an open night's runs leaves it unjudged. A coordinator keeps the runs of each machine only in memory, so those that a lost coordinator had reported still count.
+**Cost.** To revoke machines that have made over 15% of an open night's runs leaves it unjudged. The first fix counted each machine's runs only in memory, which an independent attempt to break it defeated with a restart. Each coordinator's account now has those of its 64 busiest machines.
 
 **Test.** The tests with `revoked` in their names in `tests/farm/simulation/test_lost_runs.py` and `test_unfit_machines.py`. The count of witnesses has none.

@@ -6,6 +6,6 @@
 
 **Cause.** The note was saved under the entry of the job's violation, which no bug inherits. Only muting was refused there.
 
-**Fix.** Every note is refused there, with advice to wait. To hand notes on would give one ticket to several bugs.
+**Fix.** Every note is refused there, with advice to wait. To hand notes on would give one ticket to several bugs. The check's script now stops at that refusal, with status 2.
 
 **Test.** `test_a_note_is_refused_for_a_failure_that_will_leave_its_unsorted_entry`.

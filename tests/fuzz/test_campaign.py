@@ -53,6 +53,7 @@ def test_the_faults_that_end_a_run_count_as_tried() -> None:
     summary = fuzz(target, ring, 1, 10**5, None, fuzzer=(fuzzer := Fuzzer(1, ring, target)))
     assert summary.violation
     assert any(each.startswith("run ") for each in fuzzer.learned.situations)
+    assert fuzzer.learned.inputs.get("run master")
 
 
 def test_a_run_can_be_ended_between_bursts(tmp_path: Path) -> None:

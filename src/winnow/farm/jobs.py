@@ -156,6 +156,7 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     shifts: int = 0  # that are under way
     is_closed: bool = False  # it has no shift, and will say so before it begins another
     is_lost: bool = False  # it was closed because its coordinator had gone
+    clean_on: dict[str, int] = {}  # the clean runs of its busiest machines, by `tag_of` each
     owed: tuple[LostRun, ...] = ()  # the lost runs that have yet to be made again
     made_again: int = 0  # how many have been
     taken_over: tuple[LostRun, ...] = ()  # those of them that another account has as `owed`

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import digest
 from winnow.farm.blame import joined
 from winnow.farm.jobs import Job, LeaseAccount, Night, Span
 from winnow.farm.messages import complaint_in
@@ -17,6 +18,7 @@ MOST_EXAMPLES = 5
 # make a night seem to have been idle for longer.
 _MOST_SPANS = 200
 _SHORTEST_PAUSE_S = 1.0
+_MOST_MACHINES = 64
 
 
 def account_of(job: Job) -> LeaseAccount:
@@ -39,11 +41,12 @@ def account_of(job: Job) -> LeaseAccount:
 
 
 def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
-    outcomes, setbacks = OutcomeTally(), Counter[str]()
+    outcomes, setbacks, clean_on = OutcomeTally(), Counter[str](), Counter[str]()
     taken_over = dict.fromkeys(run for each in accounts for run in each.taken_over)
     for each in accounts:
         outcomes.absorb(each.outcomes)
         setbacks.update(each.setbacks)
+        clean_on.update(each.clean_on)
     return LeaseAccount(
         outcomes=outcomes,
         spent_s=round(sum(each.spent_s for each in accounts), 1),
@@ -54,6 +57,7 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
         setbacks=dict(setbacks.most_common(MOST_EXAMPLES)),
         faults=tuple(trace for each in accounts for trace in each.faults)[:MOST_EXAMPLES],
         shifts=sum(each.shifts for each in accounts),
+        clean_on=dict(clean_on.most_common(_MOST_MACHINES)),
         owed=tuple(run for each in accounts for run in each.owed if run not in taken_over),
         made_again=sum(each.made_again for each in accounts),
         taken_over=tuple(taken_over),
@@ -62,6 +66,22 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
 
 def account_of_leases(night: Night | None) -> LeaseAccount:
     return summed([*night.leases.values()] if night else [])
+
+
+def tag_of(machine: str) -> str:
+    return digest(machine)[:8]
+
+
+def without_the_word_of(revoked: Iterable[str], account: LeaseAccount) -> LeaseAccount:
+    """Counts these machines' clean runs as lost, since nobody else has checked them."""
+    if not (tags := account.clean_on.keys() & map(tag_of, revoked)):
+        return account
+    runs = summed([account]).outcomes
+    if voided := min(sum(account.clean_on[tag] for tag in tags), runs.count("clean")):
+        runs.runs[Reason.INVARIANTS_HELD] -= voided
+        runs.add(RunOutcome(Reason.CANCELLED, "its machine was revoked"), voided)
+    others = {tag: count for tag, count in account.clean_on.items() if tag not in tags}
+    return replace(account, outcomes=runs, clean_on=others)
 
 
 def cut_off(account: LeaseAccount, why: RunOutcome) -> LeaseAccount:

@@ -43,7 +43,12 @@ from winnow.farm.jobs import (
     job_id_for,
     night_id_for,
 )
-from winnow.farm.night_accounts import COORDINATOR_LOST, account_of_leases, cut_off
+from winnow.farm.night_accounts import (
+    COORDINATOR_LOST,
+    account_of_leases,
+    cut_off,
+    without_the_word_of,
+)
 from winnow.farm.night_books import Draft, book_of, name_of_book
 from winnow.farm.night_report import report_on
 from winnow.farm.records.catalog import Catalog
@@ -95,6 +100,7 @@ class Nights:
         """
         self.open: set[str] = set()  # the nights that have not ended, and share the workers
         self.timed: set[str] = set()  # those of them that lease workers
+        self.revoked: Collection[str] = ()  # machines
         self._storage = storage
         self._catalog = catalog
         self._triage = triage
@@ -431,6 +437,8 @@ class Nights:
         for session in gone if job.is_open else ():
             if not leases[session].is_closed:
                 leases[session] = replace(cut_off(leases[session], COORDINATOR_LOST), is_lost=True)
+        if job.is_open:
+            leases = {it: without_the_word_of(self.revoked, leases[it]) for it in leases}
         packed = max(sum(it.count for it in self._triage.packed.classes_of(job.job)), night.packed)
         unsaved = await self._still_unsaved(job, leases)
         if (leases, packed, unsaved) == (night.leases, night.packed, night.unsaved):

@@ -110,8 +110,8 @@ class Fuzzer:
         self._add(learned)
 
     def note_last_burst(self, seen: Sequence[Record]) -> None:
-        """Counts what the burst that ended a run has covered. Its reactions were cut short."""
-        self._add(Knowledge(situations=self._reader.read(seen, self._position).situations))
+        """Counts what the burst that ended a run has covered, as far as it got."""
+        self._add(self._reader.read(seen, self._position))
 
     def learn_of_failure(self, diagnosis: Diagnosis | None) -> None:
         """Notes how the run has failed, so that later runs make the same mistake less often."""

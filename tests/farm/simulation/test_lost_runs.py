@@ -138,14 +138,18 @@ def test_a_night_passes_on_machines_that_last_for_only_a_few_runs(world: World, 
     world.run(story())
 
 
+@pytest.mark.parametrize("is_taken_over", [False, True])
 def test_a_night_does_not_pass_on_the_word_of_a_machine_that_was_revoked_meanwhile(
-    world: World, runs: Runs
+    world: World, runs: Runs, is_taken_over: bool
 ) -> None:
     async def story() -> None:
         world.workers += map(world.new_worker, (EVIL, "honest"))
         await world.start(coordinators=1, workers=0)
         night = await _start(world, SHORT)
         await asyncio.sleep(150)
+        if is_taken_over:
+            world.coordinators.pop().machine.is_dead = True
+            await world.start(coordinators=1, workers=0)
         await world.ask(lambda each: each.roster.revoke(EVIL))
         verdict = await _verdict_on(world, night)
         assert verdict.name == "unjudged" and "too many" in verdict.complaints[0]

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.test_faulty_workers import CAUSE, _history
 from tests.farm.simulation.test_leases import _note_tasks, _start
 from tests.farm.simulation.world import World
+from tests.farm.storage.access.memory import MemoryLedger
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.frontend.api.reading import view_of
@@ -230,4 +232,28 @@ def test_a_certificate_takes_three_pools_however_many_machines_each_has(
             ]
             assert max(Counter(machines if is_trusted else map(voice_of, machines)).values()) <= 2
 
+    world.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all writes wait in one queue")
+def test_an_urgent_job_starts_within_2_s_though_a_burst_has_filled_the_ledgers_queue(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, turn, append = World(seed=1), asyncio.Lock(), MemoryLedger.append
+
+    async def append_in_turn(*arguments: Any) -> int:
+        async with turn:
+            await asyncio.sleep(0.02)
+        return await append(*arguments)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=8, cores=4)
+        await _submit_endless(world, 30, "ours")
+        began_s = world.now_s
+        (urgent,) = await _submit_endless(world, 1, "ours", "urgent")
+        await world.until(lambda: any(each.job == urgent for each in world.sightings), 30)
+        assert world.now_s - began_s < 2
+
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+    monkeypatch.setattr(MemoryLedger, "append", append_in_turn)
     world.run(story())

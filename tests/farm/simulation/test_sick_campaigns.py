@@ -369,3 +369,25 @@ def test_a_greedy_run_counts_though_its_worker_has_just_failed_another_task(
 
     _spoil(monkeypatch, lambda work: next(outcomes, None) if work.campaign.seed else None)
     assert [job.state for job in world.run(story())] == ["failed"]
+
+
+def test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, asked = World(seed=1), list[bool]()
+
+    def spoilt(work: Fuzz) -> Outcome | None:
+        asked.append(work.must_prove_start)
+        return DEAF if current_machine() is world.workers[0].machine else None
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        jobs = await _start(world, range(1))
+        await asyncio.sleep(20)
+        world.workers[0].machine.is_dead = world.coordinators.pop().machine.is_dead = True
+        await world.start(coordinators=1, workers=2)
+        await _ended(world, jobs)
+
+    _spoil(monkeypatch, spoilt)
+    world.run(story())
+    assert asked[-1]

@@ -12,10 +12,11 @@ from tests.farm.triage.project import Project, build, is_clean, project  # noqa:
 from tests.farm.triage.test_sorting import members, sorted_from
 from winnow.cli.farm import fixes
 from winnow.farm.client import Client
-from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
 from winnow.farm.triage.records import BugEdit, Split
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.target import Target
 
 # ruff: noqa: F811
 
@@ -113,6 +114,36 @@ def test_a_note_is_refused_for_a_failure_that_will_leave_its_unsorted_entry(
         project.client.edit("fresh", BugEdit(owner="bob"))
 
 
+def test_a_muted_bugs_failure_stays_muted_if_a_fix_cannot_replay_it(project: Project) -> None:
+    first, _, deleted = (project.fail(V1, "a1", it) for it in (False, False, True))
+    project.delete_trace_of(deleted)
+    project.client.edit(first, BugEdit(muted="it can wait"))
+    assert is_clean(project.night(build("v2")))
+    assert project.bug(deleted).state == "muted"
+
+
+def test_a_fix_stands_if_another_check_has_just_set_the_same_failure_apart(
+    project: Project, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first, _, hidden = (project.fail(V1, it, it == "a3") for it in ("a1", "a1", "a3"))
+
+    def overtaken(_site: object, blobs: dict[str, str], target: Target, times: int) -> Leftovers:
+        if hidden in blobs:
+            project.client.split(first, [hidden], is_news=True)
+        return project.still_failing(blobs, target, times)
+
+    monkeypatch.setattr(FarmReplays, "still_failing", overtaken)
+    assert project.check_fix(first, build("v2", "a3")).verdict == "fixed"
+    assert project.bug(hidden).state != "fixed"
+
+
+def test_an_unsorted_duplicate_that_joins_a_fixed_bug_is_replayed_too(project: Project) -> None:
+    _, hidden = project.fail(V1, "a1"), project.fail(V1, "a3", is_duplicate=True)
+    project.night(v2 := build("v2", "a3"))
+    project.fail(V1, "a1")  # the second result, which files the duplicate
+    assert project.night(v2).alarms == (project.bug(hidden).bug,)
+
+
 def test_a_run_that_is_searched_twice_counts_once() -> None:
     first = failure("a", "flap", doubt="It may be another bug")
     second = replace(first, job="again", doubt=None, shape="crash", rules_out=diagnosis())
@@ -130,3 +161,9 @@ def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
     project.client.edit(common, BugEdit(muted="it can wait"))
     project.fail(V1, "a2", is_duplicate)
     assert project.night(V1).alarms
+
+
+@pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")
+def test_one_bug_that_does_two_sorts_of_harm_has_one_entry() -> None:
+    results = (failure(harm, "flap", pattern=harm) for harm in ("stale route", "loop"))
+    assert len(sorted_from(*results).bugs(0.0)) == 1

@@ -108,6 +108,7 @@ class Coordinator:
         self.census.revoked = self.roster.revoked
         self.peers = Peers(session)
         self.nights = Nights(storage, self.catalog, self.triage)
+        self.nights.revoked = self.roster.revoked
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self.packs = Packs(storage, self.catalog, self.frontend, self.nights.log_of)
         self._night_duties = NightDuties(self, self._act)

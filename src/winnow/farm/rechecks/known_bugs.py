@@ -183,6 +183,9 @@ class KnownBugs:
         cleared = cleared_among(bug, failures)
         if is_still_fixed and len(cleared) == len(failures):
             return Recheck(bug, "still-fixed", reason)
+        # A late result may have brought along duplicates that were unsorted at that check.
+        late = {each.build for each in failures if each.shape and each.job not in cleared}
+        cleared -= {each.job for each in failures if each.build in late and not each.shape}
         if is_still_fixed or (not was_fixed and is_gone_by_its_own_road(report)):
             try:
                 judged = as_judged_in(report, self._target)

@@ -20,7 +20,7 @@ from contextlib import suppress
 
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, Failure, FixCheck, FixVerdict
+from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, BugEdit, Failure, FixCheck, FixVerdict
 from winnow.farm.triage.splits import TRACE_DIGITS
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
@@ -148,10 +148,22 @@ class _Sorting:
             self._split_off(jobs[start : start + MAX_SPLIT_JOBS], what)
         return jobs
 
+    def _split(self, jobs: list[str], *, with_roads: bool = False, is_news: bool = False) -> Bug:
+        """Makes a bug of these jobs, but for those that another check has just taken out."""
+        try:
+            return self._client.split(self._bug, jobs, with_roads=with_roads, is_news=is_news)
+        except BadInputError:
+            staying = {each.job for each in self._client.bug(self._bug).failures}
+            taken = self._client.bug(next((job for job in jobs if job not in staying), jobs[0]))
+            left = sorted({*jobs} - {each.job for each in taken.failures})
+            if staying.issuperset(jobs) or taken.bug.state == "unsorted" or len(left) == len(jobs):
+                raise
+        return self._split(left, with_roads=with_roads, is_news=is_news) if left else taken.bug
+
     def _split_off(self, jobs: list[str], what: str) -> None:
         client, build = self._client, build_of(self._fixed)
         try:
-            made = client.split(self._bug, jobs, with_roads=what == "road", is_news=True)
+            made = self._split(jobs, with_roads=what == "road", is_news=True)
         except BadInputError as error:
             raise NotFixedError(
                 "still-there",
@@ -236,7 +248,9 @@ class _Sorting:
         parts = (jobs[at : at + MAX_SPLIT_JOBS] for at in range(0, len(jobs), MAX_SPLIT_JOBS))
         with suppress(BadInputError):
             if self._may_split:
-                made = (self._client.split(self._bug, it) for it in parts)
+                muted, made = self._client.bug(self._bug).bug.muted, [*map(self._split, parts)]
+                for each in made if muted else ():  # nothing shows that they are of another bug
+                    self._client.edit(each.bug, BugEdit(muted=muted))
                 return " and ".join(each.bug for each in made)
         return ""
 

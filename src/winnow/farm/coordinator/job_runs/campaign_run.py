@@ -88,7 +88,6 @@ class CampaignRun(JobRun):
         self._blame = job.blame
         self._accusation = Fuzzed(0)  # the latest answer that has blamed the build
         self._rejected_runs = 0
-        self._has_lost_a_start = False
         self._took_s = 0.0  # by the latest task
         self._answer: Fuzzed | None = None  # the one that ends the job
         self._undelivered: Fuzzed | None = None  # an answer that counts once its trace has a job
@@ -106,6 +105,10 @@ class CampaignRun(JobRun):
     @property
     def has_news(self) -> bool:
         return self.is_over  # it may end while it has no task
+
+    @property
+    def _has_lost_a_start(self) -> bool:
+        return Reason.CONTROL_FAILED in self._account.closed.runs
 
     def _night(self) -> Job | None:
         return self._catalog.get(self.job.part_of) if self.job.part_of else None
@@ -182,7 +185,9 @@ class CampaignRun(JobRun):
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         self._took_s, self._now_s, self._worked_s = now_s - began_s, now_s, now_s
-        self._has_lost_a_start |= isinstance(outcome, Failed) and outcome.is_failed_start
+        is_first = self._is_one_run and not self._has_lost_a_start
+        if is_first and isinstance(outcome, Failed) and outcome.is_failed_start:
+            self._account.closed.add(RunOutcome(Reason.CONTROL_FAILED, outcome.reason))
         # A worker fails a task only if it has no run to tell of, whatever it has reported before.
         runs = outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally()
         self.take_report(task, runs, now_s)

@@ -33,10 +33,10 @@ from winnow.farm.messages import (
     Work,
     complaint_in,
 )
-from winnow.farm.night_accounts import account_of, summed
+from winnow.farm.night_accounts import account_of, summed, tag_of
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_log import EndedShift
-from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
+from winnow.trace.outcome import OutcomeTally, Reason
 
 # A free worker is offered to so many of the shifts that have lost theirs, before it gets a new one.
 _OFFERED_TO = 16
@@ -103,8 +103,7 @@ class NightRun(JobRun):
 
     def account(self) -> LeaseAccount:
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
-        account = summed([self._closed, *under_way])
-        self._void_runs_of_revoked_machines(account.outcomes)
+        account = summed([self._closed, *under_way, LeaseAccount(clean_on=self._clean_on)])
         return replace(
             account,
             blame=account.blame and account.blame.but_for(self._census.revoked),
@@ -113,13 +112,6 @@ class NightRun(JobRun):
             made_again=self._made_again,
             taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
         )
-
-    def _void_runs_of_revoked_machines(self, runs: OutcomeTally) -> None:
-        """Nobody has checked a shift's clean runs, so they rest on their machine's word alone."""
-        revoked = sum(n for it, n in self._clean_on.items() if it in self._census.revoked)
-        if voided := min(revoked, runs.count("clean")):
-            runs.runs[CLEAN.reason] -= voided
-            runs.add(RunOutcome(Reason.CANCELLED, "its machine was revoked"), voided)
 
     def take_over(self, owed: Iterable[LostRun]) -> None:
         """Begins a shift for each of these runs, whose own shifts went with their coordinator."""
@@ -181,7 +173,7 @@ class NightRun(JobRun):
 
     def _note_runs(self, shift: _Shift, runs: OutcomeTally) -> None:
         more = runs.count("clean") - shift.reported.count("clean")
-        self._clean_on[shift.machine] += max(more, 0)
+        self._clean_on[tag_of(shift.machine)] += max(more, 0)
         run_before, shift.reported = shift.next_run, runs
         if shift.next_run > run_before:
             shift.run_began_s = self._now_s
