@@ -248,9 +248,9 @@ def test_an_urgent_job_starts_within_2_s_though_a_burst_has_filled_the_ledgers_q
 
     async def story() -> None:
         await world.start(coordinators=1, workers=8, cores=4)
-        await _submit_endless(world, 30, "ours")
+        await _submit_endless(world, 30, "ours", replay_s=0.5)
         began_s = world.now_s
-        (urgent,) = await _submit_endless(world, 1, "ours", "urgent")
+        urgent = await _submit(world, Bug(ENDLESS_INPUTS, ()), 4, Commission("ours", "urgent"))
         await world.until(lambda: any(each.job == urgent for each in world.sightings), 30)
         assert world.now_s - began_s < 2
 
