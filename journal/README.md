@@ -671,6 +671,20 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [After a split with roads, coordinators gave different lists of bugs](bugs/a-split-differed-after-a-restart.md)
 - [Certified searches counted as searches in vain](bugs/certified-searches-counted-as-in-vain.md)
 - [A fix closed failures that were never replayed](bugs/a-fix-closed-failures-that-were-not-replayed.md)
+- [A fix closed failures that it could not replay, or that came later](bugs/a-fix-closed-failures-that-could-not-be-replayed.md)
+- [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
+- [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
+- [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)
+- [A build's failed start was excused by the farm's own faults](bugs/a-failed-start-was-excused-by-the-farms-own-faults.md)
+- [A fix of one of two merged bugs lost the other's id and notes](bugs/a-half-fixed-merge-lost-a-bug.md)
+- [Undoing a merge dropped a later edit](bugs/undoing-a-merge-dropped-a-later-edit.md)
+- [A broken build's campaign waited behind long ones](bugs/a-broken-build-waited-behind-long-campaigns.md)
+- [The searches of several nights starved their fuzzing](bugs/several-nights-searches-starved-fuzzing.md)
+- [Campaigns that need several cores stopped each other for ever](bugs/campaigns-stopped-each-other-for-ever.md)
+- [A job that was due less than one worker never started](bugs/a-small-share-never-got-a-worker.md)
+- [Notes on an unsorted entry vanished](bugs/notes-on-an-unsorted-entry-vanished.md)
+- [A night passed on the word of a revoked machine](bugs/a-night-passed-on-a-revoked-machines-word.md)
+- [After three searches with no result, look-alikes ended unsearched](bugs/look-alikes-of-fruitless-searches-were-not-searched.md)
 - [A first build that seldom starts could pass](bugs/a-build-that-seldom-starts-passed.md)
 - [A cancelled search's `replays` stayed too low](bugs/a-cancelled-search-miscounted-its-replays.md)
 - [The pages miscounted a night's failures](bugs/the-pages-miscounted-a-nights-failures.md)
