@@ -10,7 +10,9 @@
 
 **What failed.** A first fix asked for every new line of the recording's end. An independent attempt to break it showed that one chance remark then lost a sure crash, that a result of one input grew to six, and that `verify` refused a true result.
 
-**A second fix.** A list of farewells is never complete, so the default is now the safe one. Any last line may be a farewell unless it is a report or sounds like trouble, and the line before it must then come back too. Asking for that line always was tried: "a host has moved" before "no route" then made another crash, as did two more of the suite's harmless cases. So a complaint is still overlooked before a common last line that sounds like one itself, or before two unusual farewells.
+**A second fix.** A list of farewells is never complete, so the default is now the safe one. Any last line may be a farewell unless it is a report or sounds like trouble, and the line before it must then come back too. Asking for that line always was tried: "a host has moved" before "no route" then made another crash, as did two more of the suite's harmless cases. So a complaint is still overlooked before a common last line that sounds like one itself, or before two farewells of which the first is unusual.
+
+At first, one more line was also asked for behind a known farewell. An independent attempt to break that fix lost a sure crash to it: "heard from a peer", "routing table is corrupt", "shutting down". The line before a known farewell is now the complaint, and more words count as trouble.
 
 **Cost.** A remark just before what may be a farewell must come back, unless a `crash_name` is declared.
 

@@ -70,7 +70,8 @@ _FAREWELL = re.compile(
     re.IGNORECASE,
 )
 _TROUBLE = re.compile(
-    r"\b(?:no|not|cannot|unable|invalid|unknown|unexpected|missing|bad|too|out of)\b|error|fail",
+    r"\b(?:no|not|cannot|unable|invalid|unknown|unexpected|missing|bad|too|out of)\b|error|fail|"
+    r"corrupt|broken|lost|refused|denied|mismatch|overflow|conflict|inconsisten|timed? ?out",
     re.IGNORECASE,
 )
 _PATH = re.compile(r"(?<=[ =])/\w+/[\w:./-]*")
@@ -406,14 +407,15 @@ def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
 
 
 def _before_the_farewell(words: Words) -> tuple[str, ...]:
-    """The new lines that may be the complaint, if the last ones only say goodbye.
+    """The new line that is the complaint if the last ones only say goodbye, or nothing.
 
-    A farewell may have any words, so one more line may be part of it unless it sounds like trouble.
+    A farewell may have any words, so a last line is taken for one unless it sounds like trouble.
     """
-    lines = [*islice(dropwhile(_FAREWELL.fullmatch, words.new_lines), 2)]
-    if lines and (_has_fresh_report(words) or _TROUBLE.search(lines[0])):
-        del lines[1:]
-    return tuple(it for it in lines if it != words.new_lines[0] and not _REMARK.search(it))
+    last, *earlier = words.new_lines
+    if (_has_fresh_report(words) or _TROUBLE.search(last)) and not _FAREWELL.fullmatch(last):
+        return ()
+    before = islice(dropwhile(_FAREWELL.fullmatch, earlier), 1)
+    return tuple(line for line in before if not _REMARK.search(line))
 
 
 def _has_news_for(one: Words, other: Words) -> bool:

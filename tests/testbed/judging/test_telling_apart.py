@@ -116,15 +116,24 @@ def test_a_crash_that_lacks_the_recorded_complaint_is_another(recorded: str, see
     assert not are_one(crash(recorded), crash(seen))
 
 
-@pytest.mark.parametrize(
-    "farewell", ["see you soon", "closed the store\ngoodbye", "FATAL: cannot continue"]
-)
+@pytest.mark.parametrize("farewell", ["see you soon", "FATAL: cannot continue"])
 def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another(
     farewell: str,
 ) -> None:
     recorded = crash(f"heard from a peer\nno route\n{farewell}")
     assert not are_one(recorded, crash(farewell))
     assert are_one(recorded, crash(f"no route\n{farewell}"))
+
+
+@pytest.mark.parametrize("end", ["the lease went backwards\nshutting down", "the table is corrupt"])
+def test_a_chance_remark_before_the_complaint_need_not_come_back(end: str) -> None:
+    assert are_one(crash(f"heard from a peer\n{end}"), crash(end))
+
+
+@pytest.mark.xfail(reason="it reads like a farewell", raises=AssertionError, strict=True)
+def test_a_chance_remark_before_a_mildly_worded_last_line_need_not_come_back() -> None:
+    complaint = "the lease went backwards"
+    assert are_one(crash(f"heard from a peer\n{complaint}"), crash(complaint))
 
 
 @pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
