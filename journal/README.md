@@ -88,6 +88,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A seam for other protocols](a-seam-for-other-protocols.md)
 - [Real routers, with Winnow as the wire](routers.md)
 - [What the documents admitted at 8c64a323: nights, the list of bugs, and standstills](admitted-at-8c64a323-nights.md)
+- [An audit of 110 results](an-audit-of-110-results.md)
+- [What the documents admitted at 8c64a323: replays and the search](admitted-at-8c64a323-search.md)
 - [What the documents admitted at 8c64a323: the verdict of one run](admitted-at-8c64a323-testbed.md)
 - [Faults between processes](faults-between-processes.md)
 - [Saying what a network is asked to do](stating-a-policy.md)
