@@ -392,3 +392,18 @@ signal.signal(signal.SIGUSR2, call)
     call = {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]}
     cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
     assert "cannot stop UDP on a port" in verdict_of(run(tmp_path, target, cut, call, SETTLE, heal))
+
+
+@pytest.mark.parametrize(("late", "verdict"), [(0, "still have been loading"), (1, "answers")])
+def test_a_restart_excuses_a_targets_own_invariant_only_on_the_restarted_replica(
+    tmp_path: Path, late: int, verdict: str
+) -> None:
+    script = f"[ {{replica}} != {late} ] || [ ! -e until ] || [ $(date +%s) -gt $(cat until) ]"
+    answers = DeclaredInvariant(
+        "answers", command=("sh", "-c", script), on="every-replica", needs="majority"
+    )
+    target = replace(router(), replicas=3, check=replace(router().check, declared=(answers,)))
+    harm = {"do": "run", "replica": 0, "command": ["sh", "-c", "expr $(date +%s) + 15 > until"]}
+    restart = ({"do": f"controller-{do}", "replica": 0} for do in ("crash", "start"))
+    said = verdict_of(run(tmp_path, target, *restart, harm))
+    assert said == verdict if late else verdict in said

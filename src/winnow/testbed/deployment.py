@@ -100,6 +100,7 @@ class Deployment:
         self.voters: list[frozenset[int]] = []  # of each cluster, as the target's `members` said
         self.crash: Violation | None = None  # or any other violation that counts at once
         self.crashed_short_of_memory = False
+        self.presumed_loading: set[int] = set()  # the target's own invariants leave these out
         self._crashed: list[ProcessId] = []
         self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
@@ -361,6 +362,8 @@ class Deployment:
         """Whether the target's own invariants must hold on this machine: it is in service, or would
         be but for a split that has left it among the majority.
         """
+        if machine in self.presumed_loading:
+            return False
         if self.is_in_service(machine):
             return True
         everyone, conditions = set(range(len(self.replicas))), self.exchange.conditions

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from winnow.testbed.processes.member import Member
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_violated
 from winnow.testbed.testbed import Testbed
 from winnow.trace.outcome import Reason, RunOutcome
@@ -55,7 +56,7 @@ def after_any_loading(
     """
     violation = settled.violation
     loading = testbed.referee.may_be_loading(violation) if violation and not testbed.crash else []
-    if not (violation and loading):
+    if not (violation and loading) or _stands_without(testbed, loading, violation, settle_once):
         return settled
     loaded_by_s = max(each.started_s for each in loading) + testbed.target.check.startup_s
     testbed.run_until(lambda: _is_mended(testbed, violation), loaded_by_s - testbed.now_s)
@@ -67,6 +68,23 @@ def after_any_loading(
         "started again, and may still have been loading (a `ready` condition would tell)"
     )
     return Settled(None, later.was_starved, unjudged=RunOutcome(Reason.NOT_READY, why))
+
+
+def _stands_without(
+    testbed: Testbed,
+    loading: list[Member],
+    violation: Violation,
+    settle_once: Callable[[], Settled],
+) -> bool:
+    """Whether the other replicas break an invariant of the target's that needs only them."""
+    declared = testbed.target.check.declared
+    is_owed = any(each.name == violation.invariant and each.needs != "all" for each in declared)
+    if not is_owed or testbed.referee.unproven_voters():
+        return False
+    testbed.presumed_loading = {each.id.machine for each in loading}
+    again = settle_once().violation
+    testbed.presumed_loading = set()
+    return again is not None and again.invariant == violation.invariant
 
 
 def _is_mended(testbed: Testbed, violation: Violation | None) -> bool:

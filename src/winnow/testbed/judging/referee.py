@@ -114,7 +114,7 @@ class Referee:
     def note_sound(self) -> None:
         """Notes that the network has settled, and has been judged to have no violation."""
         self._sound_s = self._deployment.now_s
-        if self._proven_s == inf or self._unproven_voters():
+        if self._proven_s == inf or self.unproven_voters():
             self._proven_s = self._sound_s
         self._network.give_up_frames()
         if self._times_outages:
@@ -130,10 +130,11 @@ class Referee:
         that they have loaded. One may greet its switches, or listen as a standby, before that.
         """
         if violation.invariant in {each.name for each in self._check.declared}:
-            return self._started_after(self._sound_s) or self._unproven_voters()
-        return self._unproven_voters()
+            return self._started_after(self._sound_s) or self.unproven_voters()
+        return self.unproven_voters()
 
-    def _unproven_voters(self) -> list[Member]:
+    def unproven_voters(self) -> list[Member]:
+        """The replicas that may be loading, if there is no majority without them."""
         deployment, unproven = self._deployment, self._started_after(self._proven_s)
         numbers = {each.id.machine for each in unproven}
         if unproven and deployment.is_majority(
