@@ -6,10 +6,10 @@
 
 **Cause.** Joining looked only for the revocation of a short host's name, in a list that was up to 5 s old, and keys and revocations were dated by different clocks.
 
-**Fix.** Joining reads the list afresh, and dates the key by the farm's time from before that read. A token gives no new key to a host once any key that it gave to that host is revoked. A long name ends in a hash of the whole, so it can be revoked like any other.
+**Fix.** Joining reads the list afresh, and dates the key by the farm's time from before that read. A token gives no new key to a host once any key that it gave to that host is revoked. Nor does any older token, which an independent attempt to break this fix had used. A long name ends in a hash of the whole, so it can be revoked like any other.
 
 A token from `coordinator.json` cannot take a revoked host back. That is meant, since the machine may have joined with that very token.
 
 **Cost.** One read of the ledger for each machine that joins, and none joins without a quorum. A machine with a long name gets a new identity at its next start.
 
-**Test.** In `tests/farm/machines/test_pools.py`, `test_a_machine_that_has_thrown_its_revoked_key_away_gets_no_other` and the two tests after it.
+**Test.** In `tests/farm/machines/test_pools.py`, `test_a_machine_that_has_thrown_its_revoked_key_away_gets_no_other` and the three tests after it.

@@ -95,6 +95,14 @@ def test_a_machine_that_has_thrown_its_revoked_key_away_gets_no_other(
     assert _joined(farm, token, f"{host}0") and _joined(farm, _pool(farm, "new"), host)
 
 
+def test_a_machine_that_is_revoked_by_its_identity_joins_no_older_pool(farm: Served) -> None:
+    older, own = _pool(farm, "older"), _pool(farm, "own")
+    Client([farm.url], "a").revoke_machine(_joined(farm, own))
+    with pytest.raises(TokenError, match="has been revoked"):
+        _joined(farm, older)
+    assert _joined(farm, _pool(farm, "newer"))
+
+
 def test_a_host_that_another_coordinator_has_just_revoked_gets_no_key(farm: Served) -> None:
     token, ledger = _pool(farm, "pool"), MemoryStorage(farm.storage.contents).ledger
     entry = keys.host_entry(in_any_pool("node"), ledger.unix_s())

@@ -102,6 +102,19 @@ async def test_all_that_is_lost_can_be_given_up_but_is_missed_again_once_it_was_
     assert await find_lost_blobs(access) == traces[:1]
 
 
+async def test_no_blob_is_given_up_while_an_old_machine_may_have_it(rig: Rig) -> None:
+    trace = (await submit(rig, a_trace(0), "key")).trace
+    config = rig.farm.config()
+    config.replace_store("store1")
+    config.save(rig.farm.config_folder)
+    await remove_while_stopped(rig, trace)
+    said = await winnow(rig, "stores", "--wait", 60, "--give-up", status=3)
+    assert "old machine of store1" in said and "--give-up" not in said
+    config.note_erased("store1")
+    config.save(rig.farm.config_folder)
+    assert "Given up" in await winnow(rig, "stores", "--wait", 60, "--give-up")
+
+
 async def send_bundle(rig: Rig, archive: Path) -> None:
     async with rig.client() as storage:
         frontend = Frontend(storage, Catalog(storage.ledger))

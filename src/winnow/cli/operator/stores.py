@@ -68,6 +68,7 @@ def stores(
         hear_from_stores,
     )
     from winnow.farm.operate.zones import risks_by_zone
+    from winnow.farm.storage.access.members import Members
 
     if go_on and (wait_s or give_up):
         raise BadInputError(
@@ -80,6 +81,11 @@ def stores(
     access = as_reported(access, reports)
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     is_each_whole = all_whole(access, reports)
+    members = Members.of(access)
+    old = [
+        it.name for it in access.stores if members.has_an_old_machine(it) and not access.has_bucket
+    ]
+    is_asked_to_give_up, give_up = give_up, give_up and not old
     lost = _run(find_lost_blobs(access, give_up)) if is_each_whole else []
     whole = is_each_whole and (give_up or not lost)
     risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
@@ -98,12 +104,17 @@ def stores(
     status = Status.DONE if whole else Status.REFUSED
     lines = [line for line, _ in rows]
     lines += [f"{'Given up' if give_up else 'LOST'}: no store has blob {blob}" for blob in lost]
-    if lost and not give_up:
+    if old and (lost or any("LOST" in report.detail for report in reports.values())):
         lines.append(
-            "Put them back from a backup (docs/operations.md, How the stores are), or start any"
-            " replaced machine that still has its disk. If none has them, run this with --give-up."
+            f"The old machine of {' or '.join(old)} may still have what is LOST: let it run with"
+            " its disk. Nothing can be given up until it is declared erased."
         )
-    if give_up and not is_each_whole:
+    elif lost and not give_up:
+        lines.append(
+            "Put them back from a backup (docs/operations.md, How the stores are)."
+            " If none has them, run this with --give-up."
+        )
+    if is_asked_to_give_up and not is_each_whole:
         lines.append("Nothing was given up, since not every store is whole.")
     lines += [
         f"The loss of zone {zone} might NOT be survived: {risk}."

@@ -53,6 +53,11 @@ def in_any_pool(host: str) -> str:
     return f"{_shortened(host)}_in_any_pool"
 
 
+def joining_of(revocable_name: str) -> str:
+    """The name under which a host is refused new keys, though its other keys stay good."""
+    return f"{revocable_name}_join"
+
+
 def revocable_name_of(machine: str) -> str:
     """The name that stands for this machine's key, and for all others of its host."""
     pooled = _POOLED.fullmatch(machine)

@@ -26,7 +26,13 @@ from winnow.farm.machines.keys import (
     host_entry,
     stem_of,
 )
-from winnow.farm.machines.pools import in_any_pool, is_ephemeral, voice_of
+from winnow.farm.machines.pools import (
+    in_any_pool,
+    is_ephemeral,
+    joining_of,
+    revocable_name_of,
+    voice_of,
+)
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
@@ -205,17 +211,19 @@ class Roster:
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
         # The known keys are also revoked one by one, in case a clock that was ahead has dated them.
         await self.revoke_identities(machines)
-        if machines != {name}:
+        names = [name, in_any_pool(name)] if machines != {name} else []
+        names += [joining_of(revocable_name_of(name))] if voice_of(name) != name else []
+        if names:
             # Until the first entries were committed, the host could still join for a later key.
-            unix_s = await self._revoke_keys_so_far(name)
+            unix_s = await self._revoke_keys_so_far(names)
             if int(unix_s) < int(self._ledger.unix_s()):
-                unix_s = await self._revoke_keys_so_far(name)
+                unix_s = await self._revoke_keys_so_far(names)
             await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
 
-    async def _revoke_keys_so_far(self, host: str) -> float:
+    async def _revoke_keys_so_far(self, names: list[str]) -> float:
         """Gives the time up to which they are revoked."""
         unix_s = self._ledger.unix_s()
-        for name in (host, in_any_pool(host)):
+        for name in names:
             while not await self._append_revocation(host_entry(name, unix_s)):
                 pass
         return unix_s

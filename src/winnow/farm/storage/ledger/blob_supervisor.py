@@ -113,8 +113,9 @@ class BlobSupervisor:
         had_all = is_the_last and not Refill(root, members).is_under_way
         async with remote_stores(members.applied_to(self._access)) as stores:
             stores.learn(members)
-            await hand_over(self._name, BlobFolder(root, 0), stores)
-            if had_all:
+            folder = BlobFolder(root, 0)
+            await hand_over(self._name, folder, stores)
+            if had_all and not folder.unusable:
                 await announce_the_end(self._name, stores)
 
     def restart(self) -> None:
