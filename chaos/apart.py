@@ -87,6 +87,7 @@ def clients(config: Path, folder: Path, seed: int, minutes: float) -> None:
         statuses = audit.await_the_jobs()
         audit.read_back(statuses)
         audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.taken)
+        audit.read_packs()
         audit.read_logs(statuses)
     recorder.close()
     print("the audit is over", flush=True)

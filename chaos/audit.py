@@ -105,6 +105,13 @@ class Audit:
                 heard, heard_s = len(taken), time.monotonic()
             time.sleep(1)
 
+    def read_packs(self) -> None:
+        """Fetches each packed trace, so that no night's count of those is taken on trust."""
+        listed, traces = self._insist(self._client().list_bugs), set[str]()
+        for bug in (*listed.bugs, *listed.unsorted):
+            traces.update(self._insist(partial(self._client().list_packed, bug)).traces)
+        self._for_each(traces, self._fetch)
+
     def read_logs(self, statuses: tuple[Status, ...]) -> None:
         """Reads each job's history.
 

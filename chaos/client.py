@@ -34,6 +34,7 @@ from chaos.history import (
     Launched,
     Listed,
     Outcome,
+    PackedListed,
     Polled,
     Recorder,
     Regrouped,
@@ -207,7 +208,13 @@ class Client:
         call, body = self._send("GET", "/v1/bugs")
         bugs = json.loads(body)["bugs"] if call.is_ok else []
         ids = tuple(each["bug"] for each in bugs if each["state"] != "unsorted")
-        return self._noted(BugsListed(call, ids))
+        unsorted = tuple(each["bug"] for each in bugs if each["state"] == "unsorted")
+        return self._noted(BugsListed(call, ids, unsorted))
+
+    def list_packed(self, bug: str) -> PackedListed:
+        call, body = self._send("GET", f"/v1/bugs/{bug}/duplicates?limit={_LONGEST_LIST}")
+        traces = tuple(json.loads(body)["traces"]) if call.is_ok else ()
+        return self._noted(PackedListed(call, traces))
 
     def merge(self, bug: str, into: str, key: str) -> Call:
         request = msgspec.json.encode({"into": into})

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import glob
+import itertools
 import os
 import random
 import re
@@ -211,6 +212,17 @@ class ImageDisk(Disk):
                     while shutil.disk_usage(self.root).free - step_bytes >= leaving_bytes:
                         os.posix_fallocate(ballast.fileno(), size_bytes, step_bytes)
                         size_bytes += step_bytes
+
+    @contextlib.contextmanager
+    def without_inodes(self) -> Iterator[None]:
+        """Takes every free inode, so that files can still grow but no new one can be made."""
+        hoard = self.root / "inodes"
+        hoard.mkdir()
+        with contextlib.suppress(OSError):
+            for number in itertools.count():
+                os.mknod(f"{hoard}/{number}")
+        yield
+        shutil.rmtree(hoard)
 
     def make_room(self) -> None:
         self._ballast.unlink()

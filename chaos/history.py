@@ -196,6 +196,14 @@ class SplitOff(_Event, frozen=True):
 class BugsListed(_Event, frozen=True):
     call: Call
     bugs: tuple[str, ...] = ()  # without the unsorted
+    unsorted: tuple[str, ...] = ()
+
+
+class PackedListed(_Event, frozen=True):
+    """The traces of one bug that lie in packs."""
+
+    call: Call
+    traces: tuple[str, ...] = ()
 
 
 class Announced(_Event, frozen=True):
@@ -304,7 +312,7 @@ _AboutJobs = (
     Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined | AttemptsListed
 )
 _AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Edited | BuildStored | BuildsListed
-Request = _AboutJobs | _AboutBugs
+Request = _AboutJobs | _AboutBugs | PackedListed
 _Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
 _Trial = Counted | BackedUp | Restored | Trespassed | KeyReused | NightMeasured
 Event = Request | _Note | _Trial

@@ -48,6 +48,7 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     statuses = audit.await_the_jobs()
     audit.read_back(statuses)
     audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.taken)
+    audit.read_packs()
     notes: list[Event] = [*controller_starts([starts])]
     for worker in lab.workers:
         worker.keep_replay_lines()

@@ -77,8 +77,11 @@ SABOTAGES = {
     ),
     "a-reverted-store-votes": Sabotage(
         "status-moves-forward",
-        ("revert-a-store",),
-        (Edit("farm/storage/ledger/witnesses.py", "raise WentBackError(", "WentBackError("),),
+        ("revert-beside-a-bad-disk",),
+        (
+            Edit("farm/storage/ledger/witnesses.py", "raise WentBackError(", "WentBackError("),
+            Edit("farm/storage/ledger/witnesses.py", "A_STRANGER = 3", "A_STRANGER = 0"),
+        ),
     ),
     "a-stuck-launcher-is-left-alone": Sabotage(
         "farm-recovers",
@@ -149,6 +152,11 @@ SABOTAGES = {
                 "[self.book.take_shift(shift.topology, lesson) for _ in range(2)]",
             ),
         ),
+    ),
+    "a-night-books-a-failure-twice": Sabotage(
+        "nights-add-up",
+        _CALM * 12,
+        (Edit("farm/night_books.py", "0 if job.rules_out else 1", "0 if job.rules_out else 2"),),
     ),
     "replays-ignore-their-build": Sabotage(
         "replays-add-up",

@@ -3,7 +3,7 @@
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
@@ -28,12 +28,15 @@ def restart_three_beside_two_slow(stage: Stage) -> None:
         for _ in range(_RESTARTS):
             with stage.killed(restarted):
                 has_started = [store.watch_for(b"starting epoch") for store in slow]
-            if not until(partial(_any_of, has_started), patience_s=60):
-                return
+                # A slow store may be left out of an epoch, and return to it later.
+                has_returned = [store.watch_for(b"fetching the ledger") for store in slow]
+            for signs in zip(has_started, has_returned, strict=True):
+                if not until(partial(_any_of, signs), patience_s=60):
+                    return
             stage.wait(1, 3)
 
 
-def _any_of(checks: list[Callable[[], bool]]) -> bool:
+def _any_of(checks: Iterable[Callable[[], bool]]) -> bool:
     return any(check() for check in checks)
 
 

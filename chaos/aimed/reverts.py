@@ -16,7 +16,7 @@ from chaos.machine import Machine
 from chaos.stage import TWO_LOST_S, Stage, until
 
 
-def revert_beside_two_laggards(stage: Stage) -> None:
+def revert_beside_two_laggards(stage: Stage, spoils_a_disk: bool = False) -> None:
     """Reverts a store, and cuts off two stores that have the latest writes.
 
     Just one other store then has those writes.
@@ -30,12 +30,20 @@ def revert_beside_two_laggards(stage: Stage) -> None:
             stage.await_acknowledgement()
             cut_off = stage.partitioned(holders, stage.others(holders))
             cut_off.__enter__()
+            if spoils_a_disk:
+                with stage.killed([others[2]], "empty-disk"):
+                    others[2].disk.wipe()
         # They remember how far the ledger had got, and no promise may rest on that.
         with stage.killed(stage.lab.coordinators, "empty-disk"):
             for coordinator in stage.lab.coordinators:
                 coordinator.disk.wipe()
     stage.wait(25, 30)
     cut_off.__exit__(None, None, None)
+
+
+def revert_beside_a_bad_disk(stage: Stage) -> None:
+    """The last holder loses its disk too, so the reverted store must find out what has happened."""
+    revert_beside_two_laggards(stage, spoils_a_disk=True)
 
 
 def revert_the_leader_among_restarts(stage: Stage) -> None:

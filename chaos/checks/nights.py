@@ -8,7 +8,15 @@ from msgspec.structs import astuple
 
 from chaos.checks.order import Sighting, after_the_furthest, clock, told
 from chaos.checks.status import sightings_by_job, steps
-from chaos.history import AUDITOR, AttemptsListed, History, NightMeasured, Planted
+from chaos.history import (
+    AUDITOR,
+    AttemptsListed,
+    Fetched,
+    History,
+    NightMeasured,
+    PackedListed,
+    Planted,
+)
 
 
 def a_night_books_everything_once(history: History) -> Iterator[str]:
@@ -32,6 +40,18 @@ def a_night_books_everything_once(history: History) -> Iterator[str]:
                 pairs = zip(astuple(before.night), astuple(after.night), strict=True)
                 if any((now or 0) < (then or 0) for then, now in pairs):
                     yield f"night {job} went back from {before.night} to {after.night}"
+    yield from _packs_hold_what_the_nights_count(history)
+
+
+def _packs_hold_what_the_nights_count(history: History) -> Iterator[str]:
+    booked = sum(each.night.packed for each in history.final_statuses().values() if each.night)
+    ids = {trace for listed in history.of(PackedListed) for trace in listed.traces}
+    contents = {it.sha256 for it in history.of(Fetched) if it.call.is_ok and it.trace in ids}
+    if not booked == len(ids) == len(contents):
+        yield (
+            f"the nights count {booked} packed failures, and the bugs list {len(ids)},"
+            f" which are {len(contents)} different traces"
+        )
 
 
 def a_night_has_a_campaign_for_each_of_its_workers(history: History) -> Iterator[str]:

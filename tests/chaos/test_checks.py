@@ -49,6 +49,7 @@ from chaos.history import (
     Listed,
     NightMeasured,
     Outcome,
+    PackedListed,
     Planted,
     Polled,
     Regrouped,
@@ -154,6 +155,13 @@ def night_at(night: Night, *parts: Status) -> Events:
 HIT, MISS = Replayed("reproduced", "first"), Replayed("missed", "second")
 
 
+def two_packed(*contents: str) -> Events:
+    """A night counts two packed failures, and the packs hold traces of these contents."""
+    fetched = {f"packed{at}": Fetched(AUDIT, f"packed{at}", it) for at, it in enumerate(contents)}
+    night = night_at(replace(NIGHT, failures=2, packed=2), SHIFT)
+    return {**night, **fetched, "packs": PackedListed(AUDIT, tuple(fetched))}
+
+
 def replayed(*attempts: Replayed, hits: int, cause: tuple[int, ...] = (3,)) -> Events:
     status = Status("replays", "replay", "done", 4, "build", "someone", replaying=Replaying(2))
     return ending(DONE, replace(status, reason=f"reproduced in {hits} of 2 replays")) | {
@@ -255,6 +263,9 @@ DOCTORED: dict[str, list[Events]] = {
     "nights-add-up": [
         night_at(NIGHT),
         night_at(replace(NIGHT, runs=2), SHIFT),
+        two_packed("one"),
+        two_packed("one", "one"),
+        two_packed("one", "other", "third"),
         night_at(replace(NIGHT, failures=1), SHIFT),
         night_at(NIGHT, SHIFT, replace(DONE, job="found", part_of="dusk")),
         night_at(NIGHT, SHIFT, replace(SHIFT, job="one too many")),
@@ -400,6 +411,7 @@ HARMLESS: list[Events] = [
     found_fixed("came-back") | wrong_clocks(3),
     found_fixed("came-back") | wrong_clocks(2) | {"lost": Struck("kill", ("store5",), 4)},
     night_at(NIGHT, SHIFT),
+    two_packed("one", "other"),
     alone_for(2),
     made_by("a.one.1", "a.two.1", "b.one.1", "b.one.1", "c.one.1"),
     {"hogged": Spell("hogged", 0, 10)},
