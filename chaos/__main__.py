@@ -14,7 +14,7 @@ from pathlib import Path
 from chaos.edits import EARLY_RESULTS, HASTE, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
-from chaos.load import FLOOD, FULL, HALF, LIGHT
+from chaos.load import FLOOD, FULL, HALF, LIGHT, NIGHTS
 from chaos.nemesis import random_rounds, share_of_the_rounds
 from chaos.plots import PLOTS
 from chaos.run import run
@@ -36,6 +36,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument("--no-plots", action="store_true", help="twice as many faults a minute")
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
+    load.add_argument("--nights", action="store_true", help="as light, but nights get the workers")
     load.add_argument("--half", action="store_true", help="for six cores; judges all")
     load.add_argument(
         "--flood", action="store_true", help="more look-alikes than there is room for"
@@ -67,13 +68,14 @@ def _arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = _arguments()
+    is_light = arguments.light or arguments.nights
     if arguments.judge:
-        return 0 if _judge(arguments.judge, arguments.light) else 1
+        return 0 if _judge(arguments.judge, is_light) else 1
     is_isolated = isolate()
     default = Path("out/chaos", f"{arguments.seed}-{time.strftime('%H%M%S')}")
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
-    mixes = {"light": LIGHT, "half": HALF, "flood": FLOOD}
+    mixes = {"light": LIGHT, "half": HALF, "flood": FLOOD, "nights": NIGHTS}
     mix = next((each for name, each in mixes.items() if getattr(arguments, name)), FULL)
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket, arguments.tls)
     edits = SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results
@@ -83,7 +85,7 @@ def main() -> int:
     last = ["back-up-among-faults"] if arguments.restore else []
     rounds = itertools.chain(_rounds(arguments, lab), last)
     run(lab, mix, arguments.seed, rounds, arguments.restore)
-    if not _judge(folder, arguments.light):
+    if not _judge(folder, is_light):
         print(f"\nThe machines' disks are kept, in {folder / 'disks'}")
         return 1
     for machine in lab.machines:

@@ -63,6 +63,8 @@ LIGHT = Mix(
     workers=3,
     may_starve=True,
 )
+# Searches go before fuzzing, so among them a night hardly gets any of three workers.
+NIGHTS = LIGHT._replace(jobs=0, campaign_gap_s=600)
 # The full load starves its workers on fewer than eight cores. This one is judged as strictly.
 HALF = FULL._replace(jobs=12, readers=20, uploaders=4, uploads_per_s=12, workers=6)
 # A farm of this size has room for 64 jobs. The rest are probed, moved up and set aside.

@@ -114,10 +114,12 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
     return msgspec.json.encode(request), count
 
 
-def night_request(label: str, runs: int | None, rng: random.Random, may_fail: bool = True) -> bytes:
+def night_request(
+    label: str, runs: int | None, rng: random.Random, chance: int | None = None
+) -> bytes:
     """Asks for a night. Every other night finds one bug again and again, to make duplicates."""
     topology = load_topology(_CAMPAIGN_TOPOLOGY)
-    chance = rng.choice((0, 1)) if may_fail else 0
+    chance = rng.choice((0, 1)) if chance is None else chance
     request = {
         "target": tripwire(label, [rng.choice(topology.links)], chance),
         "topologies": {_CAMPAIGN_TOPOLOGY: topology},

@@ -270,7 +270,9 @@ PLOTS = {
     "restart-with-a-full-disk": Plot(half_lost.restart_with_a_full_disk, needs_root=True),
     "restart-with-a-slow-disk": Plot(sick_disks.restart_with_a_slow_disk, needs_root=True),
     "restart-without-inodes": Plot(sick_disks.restart_without_inodes, needs_root=True),
-    "run-out-of-inodes": Plot(sick_disks.run_out_of_inodes, needs_root=True, has_bucket=False),
+    "run-out-of-inodes": Plot(
+        sick_disks.run_out_of_inodes, needs_root=True, has_bucket=False, is_long=True
+    ),
     "fail-reads": Plot(sick_disks.fail_reads_for_a_while, needs_root=True, has_bucket=False),
     "hand-in-an-old-outbox": Plot(sick_disks.give_a_worker_its_old_outbox),
     "sicken-a-worker": Plot(half_lost.sicken_a_worker),

@@ -22,6 +22,7 @@ class Sabotage(NamedTuple):
     caught_by: str
     rounds: tuple[str, ...]
     edits: tuple[Edit, ...]
+    load: str = "--light"
 
 
 _CALM = ("clock-skew:worker",) * 4
@@ -133,7 +134,11 @@ SABOTAGES = {
         "fixed-bugs-stay-fixed",
         _CALM * 4,
         (
-            Edit("farm/triage/states.py", "key=lambda each: each.unix_s", "key=len"),
+            Edit(
+                "farm/triage/states.py",
+                "key=lambda each: each.unix_s",
+                "key=lambda each: isinstance(each, _Sighting)",
+            ),
             Edit("farm/triage/states.py", " and self._reopens(event, fix)", ""),
         ),
     ),
@@ -155,8 +160,9 @@ SABOTAGES = {
     ),
     "a-night-books-a-failure-twice": Sabotage(
         "nights-add-up",
-        _CALM * 12,
-        (Edit("farm/night_books.py", "0 if job.rules_out else 1", "0 if job.rules_out else 2"),),
+        ("hand-in-an-old-outbox",),
+        (Edit("farm/nights.py", " failures=failures,", " failures=2 * failures,"),),
+        "--nights",
     ),
     "replays-ignore-their-build": Sabotage(
         "replays-add-up",
@@ -367,11 +373,11 @@ SABOTAGES = {
 
 
 def is_caught(name: str) -> bool:
-    caught_by, rounds, edits = SABOTAGES[name]
+    caught_by, rounds, edits, load = SABOTAGES[name]
     with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
         source, run = Path(scratch, "src"), Path(scratch, "run")
         edited_copy(edits, source)
-        command = [sys.executable, "-m", "chaos", "--light", "--folder", str(run)]
+        command = [sys.executable, "-m", "chaos", load, "--folder", str(run)]
         command += ["--rounds", *rounds]
         env = os.environ | {"PYTHONPATH": str(source)}
         done = subprocess.run(command, env=env, stdout=subprocess.PIPE, text=True, check=False)

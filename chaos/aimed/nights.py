@@ -25,10 +25,10 @@ def run_nights_in_a_row(stage: Stage) -> None:
 
 
 @contextmanager
-def running_nights(stage: Stage, count: int) -> Iterator[list[str]]:
-    """Keeps this many nights of a sound controller going until the block ends."""
+def running_nights(stage: Stage, count: int, chance: int = 0) -> Iterator[list[str]]:
+    """Keeps this many nights going until the block ends. Their bug strikes by that chance."""
     with stage.load.guest("owl") as client:
-        nights = [job for _ in range(count) for job in _start(stage, client)]
+        nights = [job for _ in range(count) for job in _start(stage, client, chance)]
         yield nights
         for night in nights:
             # If this fails for good, the audit cancels the night.
@@ -53,9 +53,9 @@ def count_campaigns(stage: Stage, nights: list[str], workers: int) -> None:
         stage.recorder.add(max(each, key=lambda look: look.campaigns - look.due))
 
 
-def _start(stage: Stage, client: Client) -> tuple[str, ...]:
+def _start(stage: Stage, client: Client, chance: int) -> tuple[str, ...]:
     label = f"{ENDLESS}-{stage.rng.getrandbits(32)}"
-    request = material.night_request(label, None, stage.rng, may_fail=False)
+    request = material.night_request(label, None, stage.rng, chance)
     deadline_s = time.monotonic() + _PATIENCE_S
     while not (jobs := client.start_night(request, label, label).jobs):
         if time.monotonic() > deadline_s:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from chaos.aimed.nights import running_nights
 from chaos.machine import Machine
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of, until
 
@@ -63,7 +64,13 @@ def fail_reads_for_a_while(stage: Stage) -> None:
 
 def give_a_worker_its_old_outbox(stage: Stage) -> None:
     """A worker comes back with failing traces that it has handed in already."""
+    with running_nights(stage, 1, chance=1):
+        stage.wait(20, 20)
+        _restore_an_outbox(stage)
+        stage.wait(10, 10)
 
+
+def _restore_an_outbox(stage: Stage) -> None:
     def holders() -> list[Machine]:
         return [each for each in stage.lab.workers if any(each.disk.folder.glob("outbox/*"))]
 
