@@ -49,4 +49,4 @@
 | Heron | 7 of 7 | 3,011 | not run |
 | Plover | 16 of 16 | 4,471 | not run |
 
-Faucet, which sends no barriers, failed 11 of 16 runs of 5,000 events on `ring:4` with `switch-reorder` at weight 3. So its targets keep that fault off. Without it, Faucet failed 3 of 16 on the same seeds, and 6 of 16 at 8c64a323. None of those failures was minimized.
+Faucet, which sends no barriers, failed 11 of 16 runs of 5,000 events on `ring:4` with `switch-reorder` at weight 3. So its targets keep that fault off. Without it, Faucet failed 3 of 16 on the same seeds, and 6 of 16 at 8c64a323. On 36 further seeds, that was 8 against 9. None of those failures was minimized.
