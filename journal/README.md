@@ -154,6 +154,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The baseline](baseline.md)
 - [The figures of the first version](figures-of-the-first-version.md)
 - [Figures of older designs](figures-of-older-designs.md)
+- [What the fixes after 8c64a323 cost](what-the-fixes-cost.md)
+- [Are the tests as strict as they were?](a-check-of-replaced-tests.md)
 - [Following the bottleneck](following-the-bottleneck.md)
 - [What an attempt costs a coordinator](what-an-attempt-costs.md)
 - [Gaps between a worker's tasks](gaps-between-tasks.md)

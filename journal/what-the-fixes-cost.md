@@ -1,0 +1,12 @@
+# What the fixes after 8c64a323 cost
+
+`python -m bench.main --traces 8 --workers 24 --seed 7300`, three times for each commit in turns, on an idle machine of 32 cores. Each commit recorded its own traces. All 48 searches were certified, and of the planted bug.
+
+| | 8c64a323 | f0b6afdd |
+|---|---|---|
+| The slowest wait, in seconds | 52.6, 49.9, 48.5 | 52.1, 43.6, 56.4 |
+| The median wait | 27.4, 27.0, 27.1 | 27.8, 30.2, 26.2 |
+| Seconds of CPU in replays | 570, 580, 520 | 630, 653, 677 |
+| Exact results, of 8 | 7, 7, 7 | 8, 8, 7 |
+
+The waits are alike, and the replays take about a sixth more CPU. Two searches changed much: `stale-retirement` went from 74 replays to between 186 and 245, and `spent-guards` from 130 to between 64 and 90. Whether that is the search or the other recording was not looked into.
