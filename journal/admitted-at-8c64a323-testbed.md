@@ -35,7 +35,7 @@
 |---|---|
 | A short deadlock beside a paused peer, and two cases of a loading replica | Back as `test_a_short_deadlock_looks_like_a_wait_for_a_paused_peer` and `test_no_invariant_is_held_against_a_replica_that_greets_before_it_loads`. The third asked for a pass, which would pass its faulty look-alike too. `test_a_replica_that_is_still_loading_looks_like_one_that_is_late_to_claim_its_switches` asks for no verdict |
 | The ends of connections with much unread | They ask for no verdict, and no longer for a warning. What TCP would do [cannot be known](../docs/limits.md#the-end-of-a-connection-that-has-much-unread) |
-| The search of OVN's crash got 1,800 s | It has 600 s again on four cores, and [a limit on its replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) |
+| The search of OVN's crash got 1,800 s | Not restored: the suite gives it two cores, so it keeps 1,800 s. It has [a limit on its replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) instead |
 
 ## Runs on fresh seeds
 

@@ -9,7 +9,7 @@
 - A replay of OVN takes about 8 s of CPU time, and its crash does not always come. One search of a trace ended after 55 replays and 295 s. Another search of the same trace had certified its six inputs after 80, but had seen misses, and was still working to make the result steadier after 118, when the time ran out. Both cores were busy all the while, so the limit measured the machine's speed.
 - The toy had a second bug, which the fuzzer found first with the seed 1650185. Its store accepts only one connection, so a restarted client is reset when the store dies, and crashes with other words. That does take three inputs.
 
-**Fix.** The search of OVN must end within 250 replays, which is as many as fitted into 600 s on free cores. On fewer than four cores it has 1,800 s for them. Elsewhere it keeps its 600 s, since an independent check found the longer limit less strict. The toy's client dies with the same words however it loses its store. That seed and 20 others then gave a result of one input.
+**Fix.** The search of OVN must end within 250 replays, which is as many as fitted into 600 s on free cores. It has 1,800 s for them on the two cores that the suite gives it. An independent check found that less strict than the old 600 s, which would apply only on four. The toy's client dies with the same words however it loses its store. That seed and 20 others then gave a result of one input.
 
 **Test.** Those two, in `tests/targets/test_ovn.py` and `tests/testbed/channels/test_shrinking.py`.
 
