@@ -28,7 +28,7 @@ Any caller also passed on its file's `--erased`.
 - From its file, any other store takes only what the operator has said of the present members: zones, and `--erased`. Of the callers, only `winnow stores` passes the latter on.
 - To every other node, its file only says where to ask.
 - Work on blobs counts only if four voters answer with the very record by which it was done.
-- A zone's revision is the time of the command, so the later command wins from any copy of the files. Where files of 8c64a323 give none, each store's own file decides its zone for all.
+- A zone's revision is the time of the command, so the later command wins from any copy of the files. Where files of 8c64a323 give none, any store's file outranks a disk, and each store's own file decides its zone for all.
 
 ## What is left
 

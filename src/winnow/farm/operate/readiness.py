@@ -55,7 +55,7 @@ def as_reported(access: Access, reports: Mapping[str, Report]) -> Access:
     A zone that has no revision stays, unless `winnow configure` has set a later one.
     """
     stores = tuple(
-        replace(it, zone_revision=it.zone_revision or 2) for it in access.stores if it.zone
+        replace(it, zone_revision=it.zone_revision or 3) for it in access.stores if it.zone
     )
     lists = (Members(stores), *(report.members for report in reports.values()))
     return functools.reduce(Members.merged_with, lists, Members.of(access)).applied_to(access)

@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import time
 from functools import reduce
@@ -5,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.farm.config import Access, StoreAddress
+from winnow.farm.config import Access, StoreAddress, StoreConfig
 from winnow.farm.operate.store_list import with_zones
 from winnow.farm.storage.access.members import (
     HeardMembers,
@@ -14,6 +15,7 @@ from winnow.farm.storage.access.members import (
     saved_members,
     with_a_new_identity,
 )
+from winnow.farm.storage.ledger.place import members_to_start_with
 
 STORES = tuple(StoreAddress(f"store{number}", "a", 1, 2, 3, 4) for number in range(1, 7))
 FIVE, SIX = Members(STORES[:5], 5), Members(STORES, 6)
@@ -45,6 +47,17 @@ def test_a_damaged_list_of_stores_is_taken_for_no_list(tmp_path: Path) -> None:
     ):
         path.write_bytes(damaged)
         assert saved_members(tmp_path, "farm") == Members()
+
+
+def test_an_old_disk_does_not_take_back_a_zone_that_has_no_revision(tmp_path: Path) -> None:
+    corrected, old = (tuple(replace(it, zone=zone) for it in STORES) for zone in ("a", "rack1"))
+    save_members(tmp_path, "farm", Members(old))
+    config = StoreConfig(Access("farm", corrected, "store", ""), "")
+    started = asyncio.run(members_to_start_with(config, "store1", tmp_path))
+    for merged in (started, started.merged_with(Members(old)), Members(old).merged_with(started)):
+        assert {store.zone for store in merged.stores} == {"a"}
+    repeated = Members(with_zones(corrected, {"a": "a"}))
+    assert Members(old).merged_with(repeated) == started.merged_with(repeated) == repeated
 
 
 def test_two_zones_of_one_revision_merge_to_the_same_at_every_node() -> None:

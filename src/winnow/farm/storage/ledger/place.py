@@ -41,10 +41,13 @@ async def members_to_start_with(config: StoreConfig, name: str, folder: Path) ->
     if not (is_new or own.identity in {*changed.voters_identities} - {*farm.voters_identities}):
         present = tuple(store for store in listed.stores if farm.includes(store.identity))
         changed = farm.merged_with(Members(present, sole=listed.sole))
-    # Nothing tells which of two zones is the later if neither has a revision. The store's own file
-    # then decides, once and for all nodes.
-    if own.zone and not changed.named(name).zone_revision:
-        changed = changed.merged_with(Members((structs.replace(own, zone_revision=1),)))
+    # Nothing tells which of two zones is the later if neither has a revision. Any store's file then
+    # outranks a disk, and the store's own file decides, once and for all nodes.
+    for store in listed.stores:
+        rank = 2 if store == own else 1
+        is_listed = store.zone and changed.includes(store.identity)
+        if is_listed and changed.named(store.name).zone_revision < rank:
+            changed = changed.merged_with(Members((structs.replace(store, zone_revision=rank),)))
     return changed
 
 
