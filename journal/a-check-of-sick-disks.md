@@ -22,7 +22,7 @@ Three got away, and were changed:
 | Sabotage | The likely reason | Change | Then |
 |---|---|---|---|
 | `a-reverted-store-votes` | The rule for strangers still kept the store out | It takes that rule out too, and wipes the last holder's disk | not run again |
-| `a-night-books-a-failure-twice`, which is new | It doubled a total that the status no longer shows, in a starved night | It doubles the count in the status, under `--nights` | not run again |
+| `a-night-books-a-failure-twice`, which is new | It doubled a total that the status no longer shows, in a starved night | It doubles the count in the status, under `--nights` | caught |
 | `any-failure-reopens-a-bug` | It sorted events by their number of fields, to put failures last | It sorts them by their kind | not run again |
 
 ## Not run

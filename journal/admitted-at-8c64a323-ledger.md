@@ -10,7 +10,7 @@ An independent reading of the documents listed open bugs, promises that had been
 | Machines that were declared erased, and run again, pass for the farm | **Open.** They cannot tell it from a power cut | [Why](what-four-of-six-cannot-bear.md#old-machines-that-were-declared-erased); an expected failure in `test_old_machines.py` |
 | On five voters, a short revert loses writes | Fixed | [The bug](bugs/five-voters-lost-writes-to-a-short-revert.md) |
 | Three old disks look like good ones | Beyond the promise of two. With the other holders absent, the stores see just what an earlier power cut would have left. A coordinator that has seen later writes refuses them, also after its restart | `test_a_coordinator_refuses_stores_that_have_all_gone_back_in_time`, `test_one_fault_more_than_is_promised_can_lose_a_write` |
-| Four stores in a test did not resume | Two causes were found and removed. The failed runs had kept no log, so neither is proved to be theirs | [The bug](bugs/four-stores-did-not-resume.md) |
+| Four stores in a test did not resume | One cause was a bug, and is fixed. The other is a pause of the whole test, after which the stores rightly wait. The failed runs had kept no log, so neither is proved to be theirs | [The bug](bugs/four-stores-did-not-resume.md) |
 | With two lost, passing faults of two more stop the farm until a fifth is back | Impossible to fix, and waiting is the safe answer | [Why](old-machines-that-return-together.md#why-a-paused-store-cannot-always-keep-its-vote); `test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth` |
 | Five voters with two lost stop at a third fault | They now wait as soon as two are lost, which is the price of losing nothing. A sixth store brings R1 back | `test_five_voters.py`, `test_a_farm_of_five_gets_its_sixth_voter_with_no_restart_of_the_others` |
 | A very late repeat of an append is told of a conflict | Fixed | [The bug](bugs/a-late-repeat-was-told-of-a-conflict.md) |

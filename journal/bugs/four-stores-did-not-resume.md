@@ -15,6 +15,6 @@
 
 **Fix.** A store remembers each run of each peer that it has heard. That is no less strict for a real revert, which takes this memory back too. In 21 more of those random runs no store doubted itself, and the slowest resumed in 10.9 s. No rule of epochs or quorums has changed.
 
-Voters that share a test's process now read a clock that cuts any standstill of that whole process down to 2 s. A pause of all stores at once is a fault that these tests do not mean to make. Their limits are the same, and in real time. That fault has its own test, on real processes.
+**What is left.** A test whose whole process stands still for over 3 s, with two stores lost, still times out, since the four rightly wait. We tried hiding such pauses from the voters' clock, and took that out again: it changes a fault test's timing.
 
-**Tests.** `test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_late`, `test_a_pause_of_the_tests_own_process_is_no_fault_of_the_voters_in_it`, `test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth`.
+**Tests.** `test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_late`, `test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth`.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import itertools
 import shutil
 import signal
@@ -158,15 +157,6 @@ async def test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_
             await greeter.answer(late)
             await greeter.answer(farm.voters[restarted].greeter._hello())
         await farm.write(restarted, "after", RESUMPTION_S)
-
-
-async def test_a_pause_of_the_tests_own_process_is_no_fault_of_the_voters_in_it(
-    tmp_path: Path,
-) -> None:
-    async with running_voters(tmp_path, 6) as farm:
-        await farm.kill("store5", "store6")
-        ctypes.PyDLL("libc.so.6").sleep(int(LAPSE_S + 1))  # which holds up every thread
-        await farm.write("store1", "after", RESUMPTION_S)
 
 
 async def pause(rig: Rig, *names: str) -> None:

@@ -10,11 +10,8 @@ import copy
 import itertools
 import logging
 import sqlite3
-import threading
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
-from unittest import mock
 
 import aiohttp
 import msgspec
@@ -33,7 +30,6 @@ from winnow.farm.storage.access.calls import (
 )
 from winnow.farm.storage.access.interface import EMPTY, StoreError
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS
-from winnow.farm.storage.ledger import greeter
 from winnow.farm.storage.ledger.convener import keep_convening
 from winnow.farm.storage.ledger.disk import Disk
 from winnow.farm.storage.ledger.follower import Follower
@@ -41,26 +37,7 @@ from winnow.farm.storage.ledger.leader import Leader
 from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.store import ledger_application
 from winnow.farm.storage.ledger.voter import Voter
-from winnow.farm.storage.ledger.witnesses import LAPSE_S
 from winnow.farm.tasks import keep_running, stop
-
-
-class _HeartbeatClock:
-    """Cuts each standstill of this whole process down to one that puts no store in doubt.
-
-    Or a busy machine would add a fault that the test has not asked for, a pause of all stores at
-    once. With two lost, the others must then wait (docs/limits.md).
-    """
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._read_at_s = self._shown_s = time.monotonic()
-
-    def monotonic(self) -> float:
-        with self._lock:
-            before_s, self._read_at_s = self._read_at_s, time.monotonic()
-            self._shown_s += min(self._read_at_s - before_s, LAPSE_S - 1)
-            return self._shown_s
 
 
 class _CutCaller(Caller):
@@ -211,10 +188,9 @@ async def _nothing(*_: object) -> None:
 async def running_voters(folder: Path, count: int) -> AsyncIterator[Voters]:
     logging.getLogger("winnow.farm.storage.ledger").setLevel(logging.INFO)  # shown on a failure
     farm = Voters(folder, count)
-    with mock.patch.object(greeter, "time", _HeartbeatClock()):
-        try:
-            await farm.start(*farm.names)
-            await farm.whole()
-            yield farm
-        finally:
-            await farm.kill(*farm.voters)
+    try:
+        await farm.start(*farm.names)
+        await farm.whole()
+        yield farm
+    finally:
+        await farm.kill(*farm.voters)
