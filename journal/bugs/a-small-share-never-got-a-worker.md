@@ -8,6 +8,8 @@
 
 **Fix.** After 10 s with no worker, and if it is behind its share, one task is stopped of a campaign that has more than its own. That must keep another task or be due less, so that it cannot take the worker back.
 
+A search or a check gets one in the same way, but only if fuzzing has every busy worker. The first fix lacked that condition, and three searches on three workers then stopped a campaign 35 times in nine simulated minutes.
+
 **Cost.** The campaign that is stopped begins its run again. Two equal ones on one worker still run one after the other.
 
 **Test.** `test_a_campaign_that_is_due_less_than_a_worker_gets_its_turn_beside_long_ones`, and the random mixes beside it.

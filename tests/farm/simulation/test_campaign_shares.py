@@ -7,15 +7,17 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
+from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, plan_for_ever
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_crowding import submit
+from tests.farm.simulation.test_sharing import _submit_endless
 from tests.farm.simulation.test_standstills import ENDLESS, _fuzz, fuzzing  # noqa: F401 (a fixture)
 from tests.farm.simulation.world import World
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.teams import Commission, Priority
 from winnow.farm.worker.node import Permit
+from winnow.minimize.search import Search
 
 # ruff: noqa: F811
 
@@ -66,6 +68,25 @@ def test_a_campaign_that_is_due_less_than_a_worker_gets_its_turn_beside_long_one
         await asyncio.sleep(20)
         assert len(fuzzing) == 4 and sum(task not in fuzzing for task in before) <= 2
 
+    world.run(story())
+
+
+def test_searches_that_take_turns_on_the_other_workers_never_stop_the_only_campaign(
+    fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=2, workers=3)
+        await _submit_endless(world, 3, "default")
+        await asyncio.sleep(20)
+        await _fuzz(world, 1, ENDLESS)
+        await world.until(lambda: fuzzing, within_s=60)
+        before = list(fuzzing)
+        await asyncio.sleep(150)
+        assert fuzzing == before
+
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
     world.run(story())
 
 

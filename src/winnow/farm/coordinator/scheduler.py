@@ -373,9 +373,14 @@ class Scheduler:
         """
         beyond = {claim.key: round(claim.running - claim.share, 6) for claim in self.campaigns}
         fit = [claim for claim in self.campaigns if claim.running > claim.unfit]
-        if not fit or round(sum(beyond.values()), 3) <= 0:
+        victim = max(fit, key=lambda claim: (beyond[claim.key], claim.key), default=None)
+        if victim is None or round(sum(beyond.values()), 3) <= 0:
             return []
-        return [Pick(max(fit, key=lambda claim: (beyond[claim.key], claim.key)))]
+        # Searches that have any worker take turns on it. Fuzzing keeps its fraction then, or it
+        # would be stopped at each turn, and never finish a run.
+        fuzzing = sum(claim.running for claim in self.campaigns)
+        has_all = victim.cores < fuzzing == sum(claim.running for claim in self.claims)
+        return [Pick(victim)] if has_all or self.campaigns_surplus() > 0 else []
 
     def _most_ahead(self, count: int) -> list[Pick]:
         """Picks `count` running tasks to stop, from the jobs that are furthest above their
