@@ -52,5 +52,5 @@
 | A build that keeps no switch is not run again until it passes | The same two |
 | A correct build passes after a shortage of CPU, which was an expected failure | The case with no pause of `test_a_campaign_is_unjudged_if_its_machine_may_have_caused_a_failure_that_never_replays` |
 | Sick workers with lower limits, or with no memory, fail no campaign | `test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine`. With the usual limits it is unjudged: `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` |
-| A night does not hold a sick machine's runs against a build | `test_a_build_is_blamed_for_not_starting_only_if_three_machines_say_so`, `test_a_run_is_lost_on_a_worker_where_the_control_fails_too`. Unjudged is the safer answer |
+| A night does not hold a sick machine's runs against a build | `test_a_build_that_does_not_start_fails_a_night_only_if_it_starts_on_no_machine` |
 | A pause fails no night or campaign | `test_a_failure_that_a_pause_may_have_brought_about_leaves_a_night_unjudged`, for the same reason |

@@ -12,4 +12,4 @@ To call every night with a lost worker unjudged was rejected: none on a large fa
 
 **Cost, and what is left.** A night whose last workers are lost near its end is now unjudged. The fuzzer also goes by what it has learned and by timing, so the second run is like the first, and not equal to it. The seeds of runs that are lost with their coordinator are not logged, which would take a write for each run. Those workers mostly live, and hand in any failure themselves.
 
-**Test.** `tests/farm/simulation/test_lost_runs.py`. `test_a_night_that_loses_many_of_its_runs_does_not_pass` now loses its runs to an overload too, since those of dead workers are made again.
+**Test.** `tests/farm/simulation/test_lost_runs.py`. `test_a_night_that_loses_many_of_its_runs_does_not_pass` now has runs that outlast every machine. Its old workload passes, since each lost run is made again.

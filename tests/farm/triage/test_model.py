@@ -84,7 +84,7 @@ class Story:
         meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
         self.step(meanwhile)
         verdict = self.verdicts[night] = project.end(night)
-        if not (before or may_lack_traces or meanwhile):
+        if not (before or may_lack_traces or meanwhile == "merge"):
             assert is_clean(verdict), "a build with no known bug is blamed"
         for job, earlier in before.items():
             is_own = project.client.status(job).target == target.name
@@ -92,9 +92,10 @@ class Story:
             if is_own and earlier.state not in ("fixed", "unsorted"):
                 self._check_any_fix(job, checked[job])
                 is_muted = earlier.muted or checked[job].muted or project.bug(job).muted
-                assert is_muted or checked[job].state == "fixed" or not is_clean(verdict), (
-                    f"{job} still fails"
-                )
+                # It has passed an earlier fix, which a split has put in force again.
+                is_gone = project.client.status(job).trace in project.deleted
+                was_cleared = is_gone and earlier.fixed_build and checked[job].state == "fixed"
+                assert is_muted or was_cleared or not is_clean(verdict), f"{job} still fails"
 
 
 def _check_the_list(project: Project, jobs: list[str]) -> None:

@@ -122,7 +122,8 @@ class Frontend:
             _require_same(existing, job)
         elif job:
             of_its_trace = (it for it in self._catalog.jobs(trace=trace) if it.team == job.team)
-            was_left_out = any(it.needs_no_search and not it.is_open for it in of_its_trace)
+            found = (it for it in of_its_trace if it.job == jobs.finding_id_for(trace))
+            was_left_out = any(it.needs_no_search and not it.is_open for it in found)
             job = replace(job, is_of_a_counted_run=was_left_out or await self.is_in_a_pack(job))
         with _nothing_changed():
             await self.registry.put(data)
