@@ -6,6 +6,8 @@
 
 **Cause.** The check split all of B's failures off as a new bug. A split had to leave a failure only in the bug that the others were merged into.
 
-**Fix.** A split must leave one in each merged bug too. The check then says `still there`, and that the merge can be undone.
+**Fix.** A check's split must leave one in each merged bug too. The check then says `still there`, and that the merge can be undone.
+
+**What is left.** A user's own split may still empty a merged bug, since to refuse it broke a use that works in the last release: `test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures`.
 
 **Test.** `test_a_fix_of_one_of_two_merged_bugs_does_not_take_the_other_from_its_id`.

@@ -272,9 +272,9 @@ def test_no_split_takes_the_last_failure_of_a_bug_from_which_one_was_moved() -> 
     async def story() -> None:
         contents = Contents()
         jobs = failure("one", "flap"), failure("moved", "flap"), failure("other", "reboot")
-        await save(MemoryStorage(contents).ledger, *jobs, failure("too", "flap"))
+        await save(MemoryStorage(contents).ledger, *jobs)
         triage = new_triage(contents)
-        made = await triage.split("one", ("moved", "too"), "by hand", "test")
+        made = await triage.split("one", ("moved",), "by hand", "test")
         await triage.merge(made.bug, "other", "by hand", "test")
         bug = triage.sorter.bug_of("one")
         await triage.split("other", ("moved",), "by a fix", "test", with_roads=True)

@@ -167,3 +167,13 @@ def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
 def test_one_bug_that_does_two_sorts_of_harm_has_one_entry() -> None:
     results = (failure(harm, "flap", pattern=harm) for harm in ("stale route", "loop"))
     assert len(sorted_from(*results).bugs(0.0)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=BadInputError, reason="the split has left it no failure")
+def test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures(project: Project) -> None:
+    one, other = (project.fail(V1, cause) for cause in ("a1", "b1"))
+    old_id = project.bug(other).bug
+    project.client.merge(other, one)
+    project.client.split(one, [other])
+    project.client.split(one, [])
+    assert project.bug(old_id)

@@ -272,8 +272,8 @@ class Sorter:
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
     def keeps_a_failure(self, split: records.Split) -> bool:
-        """Whether a failure is sure to stay in the bug that is split, and in each bug that was
-        merged into it. Otherwise that bug's id, notes and ticket would be left with nothing.
+        """Whether a failure is sure to stay in the bug that is split. Unless a person asks for the
+        split, one must also stay in each merged bug, whose id and notes would be left with nothing.
 
         A duplicate is not sure to, since it follows the results that explain it.
         """
@@ -288,7 +288,11 @@ class Sorter:
                 for each in left
             )
 
-        merged = (it for it in self._summary(split.out_of).bug.merged if keeps_one(it, (), ()))
+        merged = (
+            it
+            for it in self._summary(split.out_of).bug.merged
+            if split.is_news and keeps_one(it, (), ())
+        )
         return all(keeps_one(pile, split.jobs, split.roads) for pile in (split.out_of, *merged))
 
     def news(self) -> list[News]:
