@@ -601,6 +601,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A finding could bring its own program, as the old build of an upgrade](bugs/a-finding-brought-its-own-old-build.md)
 - [A declared fixed port voided every violation](bugs/a-fixed-port-voided-every-violation.md)
 - [A failing trace was lost for its list of opened files](bugs/a-list-of-files-lost-a-trace.md)
+- [A rare bug was certified by luck](bugs/a-rare-bug-was-certified-by-luck.md)
 - [Two moves that raced made a result fail on the correct build](bugs/two-moves-raced-in-a-result.md)
 - [`replay` took a violation with no verdict for bad input](bugs/a-replay-dropped-its-unjudged-violation.md)
 - [A move that a handover lost counted as the recorded bug](bugs/a-move-lost-in-a-handover.md)

@@ -11,11 +11,11 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 | Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed for buried complaints, and for a last line that does not sound like trouble. The rest is open after two attempts, which lost true crashes | [Journal](bugs/a-replay-lacked-the-recorded-complaint.md), `test_a_crash_that_lacks_the_first_of_two_complaints_is_another` |
 | A result is certified though a recorded word never came back | Fixed if that word has another length, or is in the build's files. Otherwise open: to refuse would leave every crash with a random word uncertified. The result says what it assumed | `test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random` |
 | `verify` passes an old result that took two crashes for one | Fixed if the old name lacks the error that the replays show. Not if the two differ only in a plain line, which that version did not keep | [Journal](bugs/an-earlier-versions-false-result-was-kept.md) |
-| A result keeps a needless input, and calls it needed | In the model 11 of 278 results kept one, and one of those called it needed. That is within the stated one in a hundred: a trace that hits every other time had hit 8 times in 8. Keeping one is open | `docs/known-issues.md` |
+| A result keeps a needless input, and calls it needed | In the model 11 of 278 results kept one, and one of those called it needed. That is within the stated one in a hundred: a trace that hits every other time had hit 8 times in 8. Keeping one is open | `tests/minimize/test_luck.py` |
 | Results on a large farm, or of a bug that comes every other time, can be far from minimal | Open, with no time for an attempt | |
 | At its time limit, a search certifies a trace of unknown rate | It still does, since three of five is what a certificate promises. The result now says how low the rate may be | `test_an_early_result_says_how_little_its_few_replays_show_of_its_rate` |
 | The rounds of a result that repeats are no independent tries | True, as Faucet showed again. No stated rate assumes it: a result counts whole replays, and first rounds apart. A page no longer says of such a result that timing does not matter | [Faucet](bugs/a-result-that-repeats-can-take-very-long-to-certify.md), `test_a_page_does_not_rule_timing_out_for_a_result_that_repeats` |
-| A result repeats, or is called random, though it could be made dependable | Open, with no new attempt. In the model, 8 and 3 of 92 | `docs/known-issues.md` |
+| A result repeats, or is called random, though it could be made dependable | Open, with no new attempt. In the model, 8 and 3 of 92 | `tests/minimize/test_luck.py` |
 | A race's rate depends on the machine's load | No fix is possible, since the user's machine is unknown. A result states counts, and under what load | `docs/guarantees.md` |
 | Bugs that hang on timers seldom come back | Open after earlier attempts. The answer is no result | [Journal](bugs/races-between-timers-seldom-replay.md) |
 | A replayed election goes to the wrong replica | Open after earlier attempts. It only lowers a rate. Its two expected failures are now strict, and try ten times to rule luck out | [Journal](bugs/a-rival-won-a-slow-election.md) |
@@ -30,7 +30,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 |---|---|---|
 | A harm may lie elsewhere if its diagnosis is the same, and random words are ignored | Not restored, since the old rule refused true hits. A replay and a result say when they rest on either. The audit found no slip, which does not prove the rule as safe | [Audit](an-audit-of-110-results.md) |
 | After one lone miss, two lone hits were enough | Restored in strength. A result on one machine has hit alone in two of two, three of four or three of five replays | `test_a_trace_that_has_missed_alone_must_hit_alone_as_often_as_a_batch_must` |
-| A trace could have a batch though under 35% of the replays with its inputs had hit | Not as safe: a planted bug that comes three times in ten, and cannot repeat, was certified in 26 of 60 searches, and in 2 at 2683dbf. Open | |
+| A trace could have a batch though under 35% of the replays with its inputs had hit | Not as safe: a planted bug that comes three times in ten, and cannot repeat, was certified in 26 of 60 searches, and in 2 at 2683dbf. Mostly restored: it is now 6. The full rule cost exact results | [Journal](bugs/a-rare-bug-was-certified-by-luck.md) |
 | Two weaker reasons than "no input can go" | The promise holds as it was worded, since each is another reason, and says what was shown | `docs/minimization.md` |
 | The sentence that a long replay strays no further than a short one was dropped | It stands in `docs/promises.md`, and the rule behind it in `docs/replay.md`. It was not measured again | [Figures](gated-replay.md) |
 

@@ -125,6 +125,10 @@ class Certifying:
             floods = sum(each.attempt.cause is Reason.FLOOD for each in replaced)
             return floods < MOST_REPLACED and trial.verdict != "flaky"
         rate = rate_of(evidence.kin(trial)) if trial.repeats else acceptance.rate_of_a_round(trial)
+        is_longer = trial.size.inputs > acceptance.smallest.size.inputs
+        if is_longer and not trial.repeats and acceptance.is_left_to_chance(trial):
+            # Among many such traces one is always lucky, so all their replays count against each.
+            rate = min(rate, rate_of(evidence.kin(trial)), rate_of(evidence.leads))
         is_worth_it = rate >= LEAST_RATE
         failed = self._failed_batches()
         is_more = trial.repeats and self._bench.has_had_a_second_round

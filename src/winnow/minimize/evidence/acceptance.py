@@ -92,6 +92,11 @@ class Acceptance:
         is_in_doubt = self.sureness_of(trial) < (PROBABLY if trial.is_spent else 0.5)
         return trial.repeats or (is_in_doubt and not _has_proved_itself(trial))
 
+    def is_left_to_chance(self, trial: Trial) -> bool:
+        """Whether it is unreliable, and has nothing that is known to make the bug likelier."""
+        is_cured = self._least_promise > 0 and not self.lacks_the_cure(trial)
+        return self.is_unreliable(trial) and not is_cured
+
     def chance_after(self, prior: float, misses: int, like: Trial) -> float:
         """The chance that a trace has all that the bug needs, though it has missed so often.
 

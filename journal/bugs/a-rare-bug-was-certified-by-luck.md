@@ -1,0 +1,15 @@
+# A rare bug was certified by luck
+
+**How it showed.** A planted bug that comes three times in ten, and cannot repeat, was certified in 26 of 60 searches. One batch passes one time in six, and 2683dbf certified 2 of the 60. Most of the results had needless inputs, and stated rates such as 4 of 6.
+
+**Found by.** A comparison of the rules for a certificate with those of 2683dbf.
+
+**Cause.** After a failed batch, the search fell back on one longer trace after another. Each got a batch if its own estimated rate was 35%, and a lucky hit or two were enough for that.
+
+**Fix.** For an unreliable trace that is longer than the smallest, and has no known cure, the pooled rate of all failing traces must be 35% too. That gave 6 of 60.
+
+**What failed.** The same rule for the smallest trace gave 3 of 60. But of 200 bugs that come every other time, only 179 then got an exact result, where the suite asks for 190.
+
+**Cost.** Such a bug more often ends with an uncertified trace.
+
+**Test.** `test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch` in `tests/minimize/test_luck.py`.
