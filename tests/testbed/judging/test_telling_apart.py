@@ -141,6 +141,12 @@ def test_a_crash_that_lacks_the_first_of_two_complaints_is_another() -> None:
     assert not are_one(crash("no route\nthe daemon has failed"), crash("the daemon has failed"))
 
 
+@pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
+def test_a_crash_that_lacks_the_complaint_before_two_farewells_is_another() -> None:
+    farewells = "closed the store\ngoodbye"
+    assert not are_one(crash(f"no route\n{farewells}"), crash(farewells))
+
+
 @pytest.mark.xfail(reason="it looks like harmless noise", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("recorded", "seen"),
