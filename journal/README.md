@@ -504,6 +504,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The check of a flood that decrements the TTL ran out of its budget](bugs/a-flood-that-loses-ttl-ran-out-of-budget.md)
 - [The clock that skips idle time made sound controllers fail](bugs/the-skipping-clock-crashed-sound-controllers.md)
 - [The coordinators' TLS key outlived a rotation](bugs/a-tls-key-outlived-a-rotation.md)
+- [The end of a cut could unseat a sound leader](bugs/a-healed-cut-unseated-a-sound-leader.md)
 - [The fuzzer hit a process that was spared](bugs/the-fuzzer-hit-a-spared-process.md)
 - [The issues of a renamed repository were no longer kept](bugs/a-renamed-repository-lost-its-issues.md)
 - [The ordering of the first election lapsed before the replicas were up](bugs/the-first-election-lapsed-before-the-replicas-were-up.md)

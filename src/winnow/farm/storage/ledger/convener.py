@@ -10,6 +10,7 @@ from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.ledger.epochs import start_epoch
+from winnow.farm.storage.ledger.greeter import HEARD_WITHIN_S
 from winnow.farm.storage.ledger.leader import Leader
 from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.quorum import (
@@ -80,7 +81,11 @@ async def _wanted_epoch(voter: Voter, place: StorePlace, caller: Caller) -> tupl
         return (names, STALL_S / 2 + turn_s) if is_a_poor_leader(leader, reports) else ([], 0.0)
     if any(report.is_confirmed for report in reports.values()):
         return [], 0.0
-    return names, turn_s + (STALL_S if has_a_leader(caller.members, reports) else 0.0)
+    if has_a_leader(caller.members, reports):
+        return names, turn_s + STALL_S
+    # After a cut, a leader answers before its followers have heard its next greeting.
+    does_one_answer = any(report.leader == each for each, report in reports.items())
+    return names, turn_s + (HEARD_WITHIN_S if does_one_answer else 0.0)
 
 
 def founders_among(members: Members, reports: Mapping[str, Report]) -> list[str]:
