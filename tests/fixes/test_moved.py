@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.cli.test_commands import winnow
@@ -16,13 +17,15 @@ from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, record
 from tests.testbed.toys import toy
 from winnow import api
 from winnow.fixes.checking import Assurance
-from winnow.fixes.clearing import check_build
-from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
+from winnow.fixes.clearing import check_build, plan_to_vary
+from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder, VariedTrace
 from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
-from winnow.replay.plan import stored_plan
+from winnow.replay.plan import PLAN, stored_plan
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import TargetFile
+from winnow.trace.targets.target_file import load_target
 
 
 def test_a_timer_that_has_gone_from_a_second_and_a_half_to_a_hundred_is_not_fixed(
@@ -38,6 +41,32 @@ def test_a_race_of_30_ms_that_now_opens_after_200_is_not_fixed(tmp_path: Path) -
     old = build(tmp_path / "old", race.format(0, 0.03))
     new = build(tmp_path / "new", race.format(0.2, 0.23))
     assert_not_fixed(record(old, DOWN, UP), new, "the new build has a window of the same 30 ms")
+
+
+_MOSTLY_BUSY = """
+import threading
+def work():
+    while True:
+        until = time.monotonic() + 0.2
+        while time.monotonic() < until:
+            sum(range(100_000))
+        time.sleep(0.02)
+threading.Thread(target=work).start()
+"""
+
+
+def test_background_work_that_makes_each_settle_ten_times_as_long_fixes_nothing(
+    tmp_path: Path,
+) -> None:
+    """The bug needs the link to come back within 3 s, and a settle takes 2 s of idle time."""
+    soon = "if len(changed_at) == 2 and changed_at[1] - changed_at[0] < 3:\n    crash()"
+    old = build(tmp_path / "old", soon, tables="quiet = 2", grace=8)
+    new = build(tmp_path / "new", soon, _MOSTLY_BUSY, tables="quiet = 2", grace=8)
+    trace = parse_trace(record(old, DOWN, {"do": "settle"}, UP).read_bytes(), "trace")
+    plan = neighbours_of(plan_to_vary(trace))["with its waits 0.25 times as long"].plan
+    hurried = VariedTrace("hurried", replace(trace, attachments={PLAN: msgpack.encode(plan)}))
+    (attempt,) = LocalReplays(1).run([ReplayOrder(hurried, load_target(new))])
+    assert attempt.violation or attempt.doubted_violation
 
 
 def test_a_bug_that_now_comes_once_in_forty_runs_is_found_or_the_verdict_owns_up(

@@ -314,6 +314,7 @@ class Run:
             awaits_takeover=self._master_was_cut_off,
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
+            is_hurried=testbed.options.hurries and bool(line.quiet_s) and not is_last,
         )
         settled = after_any_timeout(testbed, settle_once)
         if testbed.options.watches_out_grace and not self._is_sought(settled.violation):

@@ -123,6 +123,7 @@ def settle(
     awaits_warmup: bool = False,
     probes: bool = False,
     least_s: float = 0.0,
+    is_hurried: bool = False,
 ) -> Settled:
     """Keeps messages moving until the controller has finished its work, and returns whether the
     invariants then hold.
@@ -133,6 +134,7 @@ def settle(
     target's `warmup` time again to set up a switch that has reconnected. The network is not called
     sound before `least_s`, however quiet it is. With `probes`, the replicas must also show that
     they are not deadlocked, and that they pass on the frames which the tables hand to them.
+    If it `is_hurried`, all time counts towards `quiet_s` once the controller has begun to pause.
     """
     testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
@@ -141,7 +143,7 @@ def settle(
     violation: Violation | None = None
     hosts, age = Hosts(testbed), _ViolationAge(testbed)
     has_commands = any(each.command for each in testbed.target.check.declared)
-    looked_at, has_seemed_sound = None, False
+    looked_at, has_seemed_sound, worked_at_s = None, False, testbed.now_s
     violated_since_s = sound_since_s = seen_s = next_check_s = elapsed_s = 0.0
     while not testbed.crash:
         if clock.is_exhausted():
@@ -154,7 +156,10 @@ def settle(
         elapsed_s = clock.elapsed_s()
         work.look(elapsed_s)
         is_still = testbed.is_still and not testbed.exchange.holds_any
-        is_quiet = is_still and testbed.quiet.pause_s >= quiet_s
+        if not testbed.quiet.pause_s:
+            worked_at_s = testbed.now_s
+        pause_s = testbed.now_s - worked_at_s if is_hurried else testbed.quiet.pause_s
+        is_quiet = is_still and pause_s >= quiet_s
         if not (is_quiet or elapsed_s >= min(grace_s, testbed.target.check.grace_s) / 2):
             continue
         if hosts.speak(elapsed_s, is_violated=violation is not None):
