@@ -48,7 +48,7 @@ import threading
 def work():
     while True:
         until = time.monotonic() + 0.2
-        while time.monotonic() < until:
+        while len(changed_at) == 1 and time.monotonic() < until:
             sum(range(100_000))
         time.sleep(0.02)
 threading.Thread(target=work).start()

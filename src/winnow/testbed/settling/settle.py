@@ -189,7 +189,7 @@ def settle(
                 unjudged = obstacle(Reason.DISCONNECTED, _why_unconnected(testbed))
                 if unjudged and has_waited_in_vain:
                     return Settled(None, unjudged=unjudged)
-                if not unjudged:
+                if not (unjudged or (is_hurried and is_quiet)):
                     unjudged = obstacle(Reason.STILL_WORKING, work.why_unfinished(elapsed_s))
                 if not unjudged and awaits_warmup:
                     unjudged = obstacle(Reason.DISCONNECTED, _why_cold(testbed))
