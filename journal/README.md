@@ -90,6 +90,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What the documents admitted at 8c64a323: nights, the list of bugs, and standstills](admitted-at-8c64a323-nights.md)
 - [An audit of 110 results](an-audit-of-110-results.md)
 - [What the documents admitted at 8c64a323: replays and the search](admitted-at-8c64a323-search.md)
+- [What the documents admitted at 8c64a323: the check of a fix, and tickets](admitted-at-8c64a323-fixes.md)
 - [What the documents admitted at 8c64a323: the verdict of one run](admitted-at-8c64a323-testbed.md)
 - [Faults between processes](faults-between-processes.md)
 - [Saying what a network is asked to do](stating-a-policy.md)

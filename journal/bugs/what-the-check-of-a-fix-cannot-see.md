@@ -19,5 +19,4 @@ The last two cases look, in every run, like a true fix that logs a harmless line
 Nor does it help to refuse a build in which a pattern of `[[state]]` stops matching after the fault. The true fix of a second leader is that nobody announces one.
 A neighbour that repeats the result's inputs would reach some counters. It was not built, since three flaps of a link are often one bug and five another, and a true fix would then be "still there".
 
-**Test.** These are expected to fail: `test_a_bug_that_has_moved_beyond_what_is_tried_is_not_fixed` and `test_a_counter_that_now_overflows_at_a_hundred_is_not_fixed` in `tests/fixes/test_moved.py`,
-`tests/fixes/test_blinded.py::test_rewording_only_the_log_line_that_follows_the_fault_fixes_nothing`, and `tests/fixes/test_broken_builds.py::test_a_deadlock_behind_a_thread_that_goes_on_reading_is_not_fixed`.
+**Test.** `tests/fixes/test_limits.py` and `test_a_bug_that_has_moved_beyond_what_is_tried_looks_fixed_and_the_verdict_allows_for_it` show that each such build looks just like a true fix, and that the verdict claims no more than was seen.

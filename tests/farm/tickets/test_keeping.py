@@ -300,7 +300,10 @@ def test_merging_an_open_bug_into_a_fixed_one_leaves_an_issue_open(team: Team) -
     assert team.run() == []
 
 
-def test_a_duplicates_issue_is_reopened_though_its_closing_got_no_comment(team: Team) -> None:
+@pytest.mark.parametrize("is_closed_again", [False, True])
+def test_a_duplicates_issue_whose_closing_got_no_comment_is_reopened_unless_a_person_closed_it(
+    team: Team, is_closed_again: bool
+) -> None:
     team.set("a")
     team.set("b")
     team.run()
@@ -311,7 +314,11 @@ def test_a_duplicates_issue_is_reopened_though_its_closing_got_no_comment(team: 
         team.run()
     team.bugs["a"] = merged
     team.set("b", merged=())
-    assert team.run() == ["reopened"]
+    if is_closed_again:
+        team.github.change(1, state="open", state_reason="reopened")
+        team.github.clock_ahead = timedelta(minutes=1)
+        team.github.change(1, state="closed", state_reason="not_planned")
+    assert team.run() == ([] if is_closed_again else ["reopened"])
 
 
 @pytest.mark.parametrize("state", ["ongoing", "fixed"])

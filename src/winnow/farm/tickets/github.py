@@ -15,6 +15,7 @@ LABEL = "winnow"
 # If GitHub's rate limit asks for a longer pause than this, the command ends and says so.
 _LONGEST_PAUSE_S = 120
 _TRIES = 3
+_TIMEOUT_S = 30
 # GitHub asks for these two pauses: between writes, and after a refusal that names no time.
 _PAUSE_AFTER_A_WRITE_S = 1
 _UNNAMED_PAUSE_S = 60
@@ -73,7 +74,13 @@ class GitHub:
             "Accept": "application/vnd.github+json",
             "X-GitHub-Api-Version": "2022-11-28",
         }
-        self._http = httpx.Client(headers=headers, timeout=30)
+        self._http = httpx.Client(headers=headers, timeout=_TIMEOUT_S)
+        self._answered_unix_s = time.time()
+
+    @property
+    def landed_by_unix_s(self) -> int:
+        """When a call that is made just after the latest will have landed, by GitHub's clock."""
+        return round(self._answered_unix_s + _TIMEOUT_S)
 
     def labelled_issues(self) -> list[Issue]:
         """Lists the open and the closed issues that have Winnow's label, oldest first."""
@@ -138,7 +145,7 @@ class GitHub:
                 if method != "GET":  # it may have landed
                     self._sleep(_PAUSE_AFTER_A_WRITE_S)
                 raise GitHubError(f"{method} {url} got no answer: {error}") from error
-            self._due_pause_s = _pause_asked_for(reply)
+            self._due_pause_s, self._answered_unix_s = _pause_asked_for(reply), _sent_unix_s(reply)
             if not _is_refused_by_the_rate_limit(reply):
                 break
             if self._due_pause_s is None:
@@ -181,5 +188,9 @@ def _pause_asked_for(reply: httpx.Response) -> float | None:
     reset_unix_s = headers.get("X-RateLimit-Reset", "")
     if headers.get("X-RateLimit-Remaining") != "0" or not reset_unix_s.isdecimal():
         return None
-    sent = parsedate_tz(headers.get("Date", ""))  # this machine's clock may differ from GitHub's
-    return max(int(reset_unix_s) - (mktime_tz(sent) if sent else time.time()), 0) + 1
+    return max(int(reset_unix_s) - _sent_unix_s(reply), 0) + 1
+
+
+def _sent_unix_s(reply: httpx.Response) -> float:
+    sent = parsedate_tz(reply.headers.get("Date", ""))  # this machine's clock may differ
+    return mktime_tz(sent) if sent else time.time()

@@ -14,6 +14,7 @@ import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache
+from math import inf
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
@@ -27,7 +28,7 @@ from winnow.trace.words import counted
 _SECTION = re.compile(
     r"<!-- winnow bug=(\S+) owner=(\S*) -->(?:(?!<!-- winnow bug=).)*?<!-- /winnow -->", re.DOTALL
 )
-_LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)")
+_LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)(?:<!-- by=(\d+) -->)?")
 # An assignment that Winnow has asked for and not yet seen, with the assignees from before it.
 _ASKED = re.compile(r"\s*<!-- winnow asked=(\S*) had=(\S*) -->")
 # GitHub takes a title of 256 characters, and a text of 65,536.
@@ -175,6 +176,7 @@ class TicketKeeper:
         if turn.undoes_a_closing and self._was_closed_again(issue):
             return False
         body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
+        body += f"<!-- by={self._github.landed_by_unix_s} -->"
         try:
             self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
         except EditedError:
@@ -183,13 +185,17 @@ class TicketKeeper:
         return True
 
     def _was_closed_again(self, issue: Issue) -> bool:
-        """Whether a person has closed the issue since the comment of Winnow's latest turn."""
-        told = [
-            each.created_at
+        """Whether a person has closed the issue since Winnow's latest turn. That was over by the
+        time in its marker, and by that of its comment, if one followed.
+        """
+        over_unix_s = [
+            each.created_at.timestamp()
             for each in self._github.comments(issue)
             if each.created_at and f"turn={quote(each.body)} " in _last_turn_of(issue)
         ]
-        return bool(told and issue.closed_at and max(told) < issue.closed_at)
+        if (noted := _LAST_TURN.search(issue.body or "")) and noted[2]:
+            over_unix_s = [min(max(over_unix_s, default=inf), int(noted[2]))]
+        return bool(issue.closed_at and max(over_unix_s, default=inf) < issue.closed_at.timestamp())
 
     def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
         """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
