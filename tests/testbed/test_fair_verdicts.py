@@ -19,6 +19,8 @@ from tests.testbed.faults.routers import (
     verdict_of,
 )
 from tests.testbed.processes.test_line_buffers import compiled
+from winnow.testbed.channels import shared_wiring
+from winnow.testbed.channels.ports import UnlistedTraffic
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes import reaper
 from winnow.testbed.recorder import record
@@ -169,9 +171,12 @@ else:
     assert "cannot stop TCP" in verdict_of(run(tmp_path, target, *lines))
 
 
-@pytest.mark.parametrize(("kind", "name"), [("SOCK_STREAM", "TCP"), ("SOCK_DGRAM", "UDP")])
+@pytest.mark.parametrize(
+    ("kind", "name", "is_reset"),
+    [("SOCK_STREAM", "TCP", False), ("SOCK_STREAM", "TCP", True), ("SOCK_DGRAM", "UDP", False)],
+)
 def test_a_brief_call_across_a_partition_in_a_shared_network_costs_the_verdict(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, name: str
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, name: str, is_reset: bool
 ) -> None:
     monkeypatch.setenv("WINNOW_NETWORK", "shared")
     meet = f"""back_door = socket.socket(type=socket.{kind})
@@ -180,6 +185,7 @@ if back_door.type == socket.SOCK_STREAM:
     back_door.listen()
 def call(*_):
     with socket.socket(type=back_door.type) as caller:
+        caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, pack("ii", {is_reset}, 0))
         caller.connect(("127.0.0.1", int(os.readlink("port-1"))))
         caller.send(b"x")
 os.symlink(str(back_door.getsockname()[1]), "port-" + os.environ["ME"])
@@ -191,7 +197,12 @@ signal.signal(signal.SIGUSR2, call)
     cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
     trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
     assert f"cannot stop {name}" in verdict_of(trace)
-    if name == "TCP":
+    if name == "TCP" and not is_reset:
+        # Other tests share this machine, and reset connections all the time.
+        monkeypatch.setattr(shared_wiring, "unlisted_traffic", lambda: UnlistedTraffic(0, 0))
+        assert "cannot stop TCP" in verdict_of(
+            run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
+        )
         assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
 
 
@@ -294,15 +305,20 @@ for address in sys.argv[1].split(","):
     assert verdict_of(run(tmp_path, load_target(tmp_path), cut, topology="none")) == "clean"
 
 
+@pytest.mark.parametrize("compiler", ["cc", "musl-gcc"])
+@pytest.mark.parametrize("inputs", [(), ("controller-crash", "controller-start")])
 def test_a_line_that_a_static_program_never_flushes_counts_in_an_untraced_run(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, compiler: str, inputs: tuple[str, ...]
 ) -> None:
     monkeypatch.setenv("WINNOW_REAL_TIME", "1")
-    source = '#include <stdio.h>\n#include <unistd.h>\nint main(void) { puts("FATAL"); pause(); }'
-    script = f'{compiled(tmp_path, "-static", "-s", source=source)} & exec "$@"'
+    once = 'puts("up"); if (!symlink("x", "said")) puts("FATAL");'
+    source = f"#include <stdio.h>\n#include <unistd.h>\nint main(void) {{ {once} pause(); }}"
+    program = compiled(tmp_path, "-static", "-s", source=source, compiler=compiler)
+    script = f'{program} & until [ -L said ]; do sleep 0.1; done; exec "$@"'
     target = replace(router(), command=("sh", "-c", script, "sh", *router().command))
     target = replace(target, check=replace(target.check, never=("FATAL",)))
-    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "never"
+    lines = ({"do": do, "replica": 0} for do in inputs)
+    assert verdict_of(run(tmp_path, target, LINK_DOWN, *lines)) == "never"
 
 
 def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:
@@ -322,6 +338,41 @@ def test_a_thread_that_dies_with_no_traceback_is_an_exception(tmp_path: Path) ->
     dies = "import threading; sys.tracebacklimit = 0; threading.Thread(target=[].pop).start()"
     target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {dies}; time.sleep(0.1)")
     assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "exception"
+
+
+@pytest.mark.parametrize(("limit", "work"), [(1, "lambda: [].pop()"), (0, "iter([]).__next__")])
+def test_a_death_whose_traceback_is_cut_does_not_pass(
+    tmp_path: Path, limit: int, work: str
+) -> None:
+    dies = f"import threading; sys.tracebacklimit = {limit}; threading.Thread(None, {work}).start()"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {dies}; time.sleep(0.1)")
+    assert "sys.tracebacklimit" in verdict_of(run(tmp_path, target, LINK_DOWN))
+
+
+def test_a_controller_that_prints_pythons_words_for_a_death_itself_passes(tmp_path: Path) -> None:
+    says = "print('Exception in thread poll:')"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {says}")
+    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "clean"
+
+
+def test_hitless_does_not_stand_in_for_the_judge_of_the_networks_last_change(
+    tmp_path: Path,
+) -> None:
+    lines = {"do": "run", "replica": 0, "command": ["true"]}, SETTLE, LINK_DOWN
+    crash = {"do": "controller-crash", "replica": 0}
+    trace = run(tmp_path, router("ignores-ports", 0.3), *lines, crash)
+    assert "last change was not judged" in verdict_of(trace)
+
+
+def test_an_outage_that_is_spent_waiting_for_the_disk_does_not_pass(tmp_path: Path) -> None:
+    # Until its child has made an exec, a parent waits in the same state as for a slow disk.
+    waits = """os.mkfifo("slow"); os.system("(sleep 1; echo > slow) &")
+        os.posix_spawnp("true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 9, "slow", 0, 0)])
+        reroute()"""
+    late = "asyncio.get_running_loop().call_later(1, reroute)"
+    target = patched(router("rewrites-late", 0.3), late, waits)
+    lines = ({"do": do, "switch": 1, "replica": 0} for do in ("channel-down", "channel-up"))
+    assert "waited for the disk" in verdict_of(run(tmp_path, target, *lines))
 
 
 def _beside(target: Target, helper: ProcessSpec) -> Target:
@@ -373,7 +424,6 @@ def test_a_process_is_not_blamed_for_a_call_to_an_abstract_socket_of_its_machine
     assert verdict_of(run(tmp_path, target, {"do": "settle", "wait": 10}, LINK_DOWN)) != "crash"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a datagram leaves no sign")
 def test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -458,7 +458,9 @@ class Run:
         settled = [name for name in testbed.target.check.names if name not in AT_ONCE]
         if settled and {*settled} <= {*self._idle_invariants()}:
             lacks.append(f'the invariant "{settled[0]}" judged nothing: {_ENDED_UNJUDGED}')
-        judged_after = max(self._checked_after.get(name, 0) for name in (*settled, ""))
+        # `hitless` excuses the very paths that a change has touched.
+        judges = [name for name in settled if name != HITLESS] or [HITLESS]
+        judged_after = max(self._checked_after.get(name, 0) for name in judges)
         if settled and judged_after < self._rewired_after and self.header.made_by != "fuzz":
             lacks.append(f"the network's last change was not judged: {_ENDED_UNJUDGED}")
         if self._ran_only_old_build:

@@ -223,6 +223,22 @@ def test_a_reboot_forgets_addresses_and_devices_and_opens_a_shut_port(tmp_path: 
     assert (summary.failed_inputs, summary.outcome.ending) == ((), "clean")
 
 
+@pytest.mark.parametrize(
+    "boot",
+    [
+        "grep 0 /proc/sys/net/ipv4/ip_nonlocal_bind; echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind",
+        "ip rule add priority 7 from 192.0.2.0/24 table 7; ip rule delete priority 32767",
+        "ip link show eth1 | grep 'mtu 1500'; ip link set eth1 mtu 9000",
+        "ip route add blackhole 192.0.2.0/24 table 1000",
+    ],
+)
+def test_a_router_boots_with_a_new_kernel_and_no_more_rights(tmp_path: Path, boot: str) -> None:
+    reboot = [{"do": f"switch-{state}", "switch": 1} for state in ("down", "up")]
+    lines = *reboot, {"do": "settle"}, shell(1, "if unshare --net true; then exit 1; fi")
+    summary = run(tmp_path, TARGET % (f"set -e; {boot}", ONLY_CRASHES), *lines, *lines)
+    assert (summary.failed_inputs, summary.outcome.ending) == ((), "clean")
+
+
 def test_nothing_crosses_an_interface_that_its_router_has_shut(tmp_path: Path) -> None:
     network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
     network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})

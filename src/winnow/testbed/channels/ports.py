@@ -7,6 +7,7 @@ that claim when the run ends, however it ends.
 
 import secrets
 import socket
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
@@ -101,16 +102,42 @@ def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:
             yield (_port_in(row[1]), _port_in(row[2])), row[_INODE_COLUMN]
 
 
+class UnlistedTraffic(NamedTuple):
+    """What no table of sockets shows, as counted for all programs in the machine's network."""
+
+    resets: int
+    datagrams: int
+
+
+def unlisted_traffic() -> UnlistedTraffic:
+    counters = counters_in("\n".join(map(_text_of, ("snmp", "snmp6"))))
+    datagrams = counters["UdpOutDatagrams"] + counters["Udp6OutDatagrams"]
+    return UnlistedTraffic(counters["TcpEstabResets"], datagrams)
+
+
+def counters_in(text: str) -> Counter[str]:
+    """Reads the kernel's tables `snmp`, `netstat` and `snmp6`, and names all as the last does."""
+    rows = [line.split() for line in text.splitlines() if line]
+    counters = Counter({row[0]: int(row[1]) for row in rows if not row[0].endswith(":")})
+    paired = [row for row in rows if row[0].endswith(":")]
+    for (group, *names), (_, *values) in zip(paired[::2], paired[1::2], strict=False):
+        for name, value in zip(names, values, strict=False):
+            counters[group[:-1] + name] = int(value)
+    return counters
+
+
 def _port_in(address: str) -> int:
     return int(address.partition(":")[2], 16)
 
 
 def _rows_of(*tables: str) -> list[list[str]]:
-    rows: list[list[str]] = []
-    for table in tables:
-        with suppress(OSError):
-            rows += map(str.split, Path("/proc/net", table).read_text().splitlines()[1:])
-    return rows
+    return [line.split() for table in tables for line in _text_of(table).splitlines()[1:]]
+
+
+def _text_of(table: str) -> str:
+    with suppress(OSError):
+        return Path("/proc/net", table).read_text()
+    return ""
 
 
 def sockets_on(port: int) -> set[str]:

@@ -19,10 +19,12 @@ from winnow.testbed.channels.owners import far_end, sockets_of
 from winnow.testbed.channels.ports import (
     LOOPBACK,
     ListedSocket,
+    UnlistedTraffic,
     sockets_in,
     sockets_on,
     tcp_connections,
     tcp_listeners,
+    unlisted_traffic,
 )
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
@@ -52,6 +54,9 @@ class SharedWiring(ProcessWiring):
         self._slip = ""
         self._next_look_s = 0.0
         self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
+        self._traffic_before = UnlistedTraffic(0, 0)
+        self._back_doors: set[int] = set()  # the undeclared TCP ports at the latest look
+        self._had_udp_door = False
         self._unknown_calls: list[socket.socket] = []  # those whose callers could not be told
 
     def _make_door(self, endpoint: Endpoint) -> Door:
@@ -124,14 +129,10 @@ class SharedWiring(ProcessWiring):
             self._next_look_s = began_s + max(_LOOK_FOR_SLIPS_EVERY_S, 10 * took_s)
 
     def _look_for_lasting_slips(self) -> None:
-        holders, udp = self._holders(), sockets_in("udp", "udp6")
+        udp = sockets_in("udp", "udp6")
         for each in self.addresses.endpoints:
             if any(it.port == each.real_port for it in udp):
                 self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
-        # A datagram leaves no sign, so it is enough that two machines wait for some.
-        waiting = {holders[it.inode].machine for it in udp if it.inode in holders and not it.peer}
-        if len(waiting) > 1:
-            self._note_slip("a partition cannot stop UDP on a port that is not declared")
         silences = self.exchange.conditions.silences
         for near, far in self.unrecorded_pairs():
             if near.machine != far.machine and silences(*near, far.machine):
@@ -140,16 +141,25 @@ class SharedWiring(ProcessWiring):
             self._note_slip("a partition cannot stop a connection whose caller could not be told")
 
     def _look_for_brief_calls(self) -> None:
-        """The kernel lists a closed connection for a minute, but not whose it was."""
-        holders = self._holders()
+        """The kernel lists a closed connection for a minute, but not whose it was. It only counts
+        resets and datagrams, so any of those may have been for an undeclared port that was open.
+        """
+        holders, traffic = self._holders(), unlisted_traffic()
         back_doors = {it.port for it in tcp_listeners() if it.inode in holders}
         back_doors -= {port for it in self.processes for port in self.addresses.ports_of(it)}
-        tcp = sockets_in("tcp", "tcp6") if back_doors else []
-        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
-        if self._ended_before is None:
-            self._ended_before = ended
-        elif ended - self._ended_before:
-            self._note_slip(_UNDECLARED_TCP)
+        udp = [it for it in sockets_in("udp", "udp6") if it.inode in holders]
+        has_udp_door = not {0, *(it.port for it in udp)}.isdisjoint(it.peer for it in udp)
+        ports = back_doors | self._back_doors
+        tcp = sockets_in("tcp", "tcp6") if ports else []
+        ended = {it for it in tcp if it.inode == "0" and ports & {it.port, it.peer}}
+        if self._ended_before is not None and len(self.processes) > 1:
+            before = self._traffic_before
+            if ended - self._ended_before or (ports and traffic.resets > before.resets):
+                self._note_slip(_UNDECLARED_TCP)
+            if (has_udp_door or self._had_udp_door) and traffic.datagrams > before.datagrams:
+                self._note_slip("a partition cannot stop UDP on a port that is not declared")
+        self._ended_before, self._traffic_before = ended, traffic
+        self._back_doors, self._had_udp_door = back_doors, has_udp_door
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:

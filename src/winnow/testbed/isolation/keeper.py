@@ -19,9 +19,15 @@ import marshal
 import os
 import sys
 
+TYPE_CHECKING = False  # importing `typing` would slow every start down
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
 LONGEST_MESSAGE_BYTES = 1 << 16
 _NEW_MOUNTS, _NEW_USERS, _NEW_NETWORK = 0x20000, 0x10000000, 0x40000000
 _LIMITS = "/proc/sys/user"  # of the user namespace of whoever opens them
+_NO_LIMIT = b"%d" % (2**31 - 1)
+_NS_GET_USERNS = 0xB701
 
 _CLONE3, _CLONE_PARENT = 435, 0x8000  # on every processor
 _PR_SET_PDEATHSIG, _KILL, _STOP, _INTERRUPTED = 1, 9, 19, 4
@@ -63,40 +69,69 @@ def _make_network_to_hand_over() -> int:
     """Makes a network that belongs to a further user namespace. A command can be given rights in
     that one, and they then reach nothing but this network.
     """
-    _write(f"{_LIMITS}/max_user_namespaces", b"%d" % (2**31 - 1))
-    if not (child := os.fork()):
-        _stop_in_a_new_network()
+    _write(f"{_LIMITS}/max_user_namespaces", _NO_LIMIT)
     try:
-        status = os.waitpid(child, os.WUNTRACED)[1]
+        child = _child_stopped_after(_enter_a_new_users_network)
     finally:
         _forbid_user_namespaces()
-    if not os.WIFSTOPPED(status):
-        raise OSError(os.WEXITSTATUS(status) or _INTERRUPTED, "")
     try:
         for table in ("uid_map", "gid_map"):
             with open(f"/proc/self/{table}", "rb") as known:  # noqa: PTH123
                 same = [b"%s %s %s\n" % (at, at, count) for at, _, count in map(bytes.split, known)]
             _write(f"/proc/{child}/{table}", b"".join(same))
+    finally:
+        network = _take_network_of(child)
+    return network
+
+
+def _enter_a_new_users_network() -> None:
+    """Those rights would let a command make namespaces, so every kind is forbidden there."""
+    _check(_libc.unshare(_NEW_USERS | _NEW_NETWORK))
+    for name in os.listdir(_LIMITS):  # noqa: PTH208
+        if name.endswith("_namespaces"):
+            _write(f"{_LIMITS}/{name}", b"0")
+
+
+def _renew_network(network: int) -> None:
+    """Puts an empty network in the place of one that was handed over, under the same number."""
+    new = _take_network_of(_child_stopped_after(lambda: _enter_a_network_beside(network)))
+    os.dup2(new, network, inheritable=False)
+    os.close(new)
+
+
+def _enter_a_network_beside(network: int) -> None:
+    _check(_libc.setns(_libc.ioctl(network, _NS_GET_USERNS), _NEW_USERS))
+    _write(f"{_LIMITS}/max_net_namespaces", _NO_LIMIT)
+    try:
+        _check(_libc.unshare(_NEW_NETWORK))
+    finally:
+        _write(f"{_LIMITS}/max_net_namespaces", b"0")
+
+
+def _child_stopped_after(work: "Callable[[], None]") -> int:
+    """The keeper itself could not leave a user namespace again."""
+    if not (child := os.fork()):
+        error_number = 0
+        try:
+            work()
+            _check(_libc.prctl(_PR_SET_PDEATHSIG, _KILL))
+            os.kill(os.getpid(), _STOP)
+        except OSError as error:
+            error_number = error.errno or 0
+        finally:
+            os._exit(error_number)
+    status = os.waitpid(child, os.WUNTRACED)[1]
+    if not os.WIFSTOPPED(status):
+        raise OSError(os.WEXITSTATUS(status) or _INTERRUPTED, "")
+    return child
+
+
+def _take_network_of(child: int) -> int:
+    try:
         return os.open(f"/proc/{child}/ns/net", os.O_RDONLY)
     finally:
         os.kill(child, _KILL)
         os.waitpid(child, 0)
-
-
-def _stop_in_a_new_network() -> None:
-    """Those rights would let a command make namespaces, so every kind is forbidden there."""
-    error_number = 0
-    try:
-        _check(_libc.unshare(_NEW_USERS | _NEW_NETWORK))
-        _check(_libc.prctl(_PR_SET_PDEATHSIG, _KILL))
-        for name in os.listdir(_LIMITS):  # noqa: PTH208
-            if name.endswith("_namespaces"):
-                _write(f"{_LIMITS}/{name}", b"0")
-        os.kill(os.getpid(), _STOP)
-    except OSError as error:
-        error_number = error.errno or 0
-    finally:
-        os._exit(error_number)
 
 
 def _reserve_ports(network: int, ports: bytes) -> None:
@@ -140,6 +175,7 @@ def _serve(winnow: _socket.socket) -> None:
         _mount,
         _make_network,
         _make_network_to_hand_over,
+        _renew_network,
         _reserve_ports,
         _make_sockets,
         _fork_reaper,

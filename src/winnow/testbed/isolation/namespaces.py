@@ -141,6 +141,10 @@ class Namespaces:
         """
         return self._ask("make_network_to_hand_over" if is_handed_over else "make_network")[0]
 
+    def renew_network(self, network: int) -> None:
+        """Replaces a network that was handed over by an empty one. End its commands first."""
+        self._ask("renew_network", network)
+
     def reserve_ports(self, network: int, ports: Collection[int]) -> None:
         """Keeps the kernel from giving these ports to a socket that has asked for none."""
         if ports:

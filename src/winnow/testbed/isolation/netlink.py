@@ -12,7 +12,6 @@ import struct
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import starmap
 from math import inf
 from typing import NamedTuple
 
@@ -25,8 +24,8 @@ _HEADER = struct.Struct("=IHH8x")  # length, type and flags
 _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
-_DELETE_ADDRESS, _DELETE_ROUTE, _GET_ROUTE, _GET_RULE = 21, 25, 26, 34
-_DELETE_LINK, _GET_ADDRESS, _GATEWAY, _MASTER = 17, 22, 5, 10
+_DELETE_ADDRESS, _GET_ROUTE, _GET_RULE = 21, 26, 34
+_DELETE_LINK, _GATEWAY, _MASTER, _GROUP, _CABLES = 17, 5, 10, 27, 1
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
 _PEER_ADDRESS, _METRIC, _NEXT_HOPS, _NEXT_HOP_ID = 1, 6, 9, 30
@@ -116,7 +115,8 @@ def await_carrier(kernel: socket.socket, index: int) -> None:
 def add_cable(kernel: socket.socket, index: int, name: str, far_namespace: int) -> None:
     """Makes a veth pair. Both ends get this index and name, each in its own namespace."""
     end = _link(index) + _attribute(_NAME, name.encode() + b"\0")
-    peer = _attribute(_PEER, end + _attribute(_NAMESPACE, far_namespace))
+    far_end = end + _attribute(_NAMESPACE, far_namespace) + _attribute(_GROUP, _CABLES)
+    peer = _attribute(_PEER, far_end)
     details = _attribute(_KIND, b"veth") + _attribute(_DATA, peer)
     _ask(kernel, _NEW_LINK, _ACKNOWLEDGE | _CREATE, end + _attribute(_LINK_INFO, details))
 
@@ -204,27 +204,10 @@ def flags_of_interfaces(kernel: socket.socket) -> dict[int, int]:
     return dict(struct.unpack_from("=4xiI", it) for it in _ask(kernel, _GET_LINK, _DUMP, _link(0)))
 
 
-def delete_interface(kernel: socket.socket, index: int) -> None:
-    with suppress(OSError):  # it has gone with its peer, or is a module's own
-        _ask(kernel, _DELETE_LINK, _ACKNOWLEDGE, _link(index))
-
-
-def addresses(kernel: socket.socket) -> set[bytes]:
-    """Each address of the namespace, as the body of a request that names it."""
-    return {
-        each[:2]
-        + bytes(1)
-        + each[3:8]
-        + b"".join(
-            _attribute(*it) for it in _attributes_in(each[8:]).items() if it[0] <= _LOCAL_ADDRESS
-        )
-        for each in _ask(kernel, _GET_ADDRESS, _DUMP, bytes(8))
-    }
-
-
-def delete_address(kernel: socket.socket, address: bytes) -> None:
-    with suppress(OSError):  # it has gone with the first address of its subnet
-        _ask(kernel, _DELETE_ADDRESS, _ACKNOWLEDGE, address)
+def delete_cables(kernel: socket.socket) -> None:
+    """Deletes the pairs whose far ends are here. A request for each would take much longer."""
+    with suppress(OSError):  # there are none
+        _ask(kernel, _DELETE_LINK, _ACKNOWLEDGE, _link(0) + _attribute(_GROUP, _CABLES))
 
 
 def carriers(kernel: socket.socket) -> dict[int, bool]:
@@ -301,17 +284,6 @@ def live_interfaces(kernel: socket.socket) -> Iterator[tuple[int, str, str]]:
         kind = _attributes_in(details.get(_LINK_INFO, b"")).get(_KIND)
         if kind and flags & _UP:
             yield index, details[_NAME][:-1].decode(errors="replace"), kind[:-1].decode()
-
-
-def flush_routes(kernel: socket.socket) -> None:
-    """Removes all IPv4 routes but those that the kernel makes for its addresses."""
-    for route in _all_routes(kernel):
-        if _ROUTE.unpack_from(route)[2] != _BY_THE_KERNEL:
-            details = _details_of(route).items()
-            names = [it for it in details if it[0] in (_DESTINATION, _METRIC, _NEXT_HOP_ID)]
-            body = route[: _ROUTE.size - 4] + bytes(4) + b"".join(starmap(_attribute, names))
-            with suppress(ProcessLookupError):  # it has gone with its link
-                _ask(kernel, _DELETE_ROUTE, _ACKNOWLEDGE, body)
 
 
 def add_route(kernel: socket.socket, index: int, host: str, prefix_bits: int, is_own: bool) -> None:

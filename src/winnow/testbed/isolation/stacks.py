@@ -87,6 +87,15 @@ class PrivateStack(Stack):
         self._namespaces = namespaces
         self.number = namespaces.make_network(is_handed_over)
         self.file = Path(f"/proc/{namespaces.pid}/fd/{self.number}")
+        self._open()
+
+    def renew(self) -> None:
+        """Makes a stack that was handed over as new. Its earlier sockets stay in the old one."""
+        self.close()
+        self._namespaces.renew_network(self.number)
+        self._open()
+
+    def _open(self) -> None:
         # To wake the keeper costs ten times as much as a socket, so it makes ever larger batches.
         self._spares: dict[int, list[int]] = defaultdict(list)
         self._batches: dict[int, int] = {int(kind): size for kind, size in _FIRST_BATCHES.items()}

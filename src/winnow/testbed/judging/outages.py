@@ -28,7 +28,7 @@ from winnow.fabric.checking.walk import Trail, Walk
 from winnow.fabric.wiring import link_between
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.policy import Channel
-from winnow.testbed.processes.idleness import used_cpu_s
+from winnow.testbed.processes.idleness import used_cpu_s, waits_for_the_disk
 from winnow.trace.scenarios.kinds import KINDS, touched_by
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.reach import ReachRule
@@ -40,7 +40,7 @@ _LOOKS_WITHIN_THE_LIMIT = 8
 _MOST_PROBED = 8  # pairs of hosts at a time, since each frame may be flooded
 _TALKED_THROUGH_AN_OUTAGE = (
     "hosts were cut off for longer than `outage` while the controller's processes talked to each "
-    "other, which may be faster without Winnow between them"
+    "other or waited for the disk, which may be faster without Winnow"
 )
 
 
@@ -67,7 +67,7 @@ class OutageWatch:
         self._touched: set[str] = set()  # each as in "link 7-9"
         self._broken: set[str] = set()  # those of them that the controller may think still work
         self.doubt = ""  # says so if an outage may have been over the limit
-        # The time that an outage has lasted beyond the watch's clock, while messages were relayed.
+        # The time that an outage has lasted beyond the watch's clock, for relaying or for the disk.
         self._relayed_s = self._own_cpu_s = 0.0
         self._revision_at_count = -1
         self._changed_rules: list[ReachRule] = []
@@ -188,7 +188,8 @@ class OutageWatch:
         if self._busy_s < self._look_every_s:
             return 0.0
         before, busy_s = self._cpu_s, self._busy_s
-        self._cpu_s = [used_cpu_s(machine.pids()) for machine in self._deployment.machines]
+        pids = [machine.pids() for machine in self._deployment.machines]
+        self._cpu_s = list(map(used_cpu_s, pids))
         self._busy_s = 0.0
         used_s = [now - then for now, then in zip(self._cpu_s, before, strict=False)]
         worked_s = min(max((0.0, *used_s)), busy_s)
@@ -196,6 +197,8 @@ class OutageWatch:
         self._own_cpu_s = time.process_time() + used_cpu_s(self._deployment.clock.pids)
         if used_s and self._revision_at_count == self._network.revision:
             all_s = sum(used_s) + self._own_cpu_s - own_before_s
+            if all_s < busy_s and any(map(waits_for_the_disk, pids)):
+                all_s = busy_s
             self._relayed_s += max(min(all_s, busy_s) - worked_s, 0.0)
         self._revision_at_count = self._network.revision if self._look_at_s == inf else -1
         return worked_s

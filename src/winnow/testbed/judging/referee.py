@@ -180,9 +180,8 @@ class Referee:
             for member in deployment.supervisor.members
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
-        return (
-            deployment.why_blind or deployment.judge.why_blind or next(losses, self.outages.doubt)
-        )
+        doubt = next(losses, self.outages.doubt or deployment.log_watch.doubt)
+        return deployment.why_blind or deployment.judge.why_blind or doubt
 
     def _missing_logs(self) -> list[str]:
         """The `logs` that an invariant should have searched, and that no replica has ever had."""

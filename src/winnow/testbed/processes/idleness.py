@@ -14,7 +14,7 @@ the controller has been sent something, and otherwise now and then.
 import os
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -242,8 +242,17 @@ def _cpu_wait_s(schedstat: bytes) -> float:
 
 def count_awake(pids: list[int]) -> int:
     """How many threads of these processes are at work, or wait for a core or the timekeeper."""
-    paths = (f"/proc/{pid}/task/{thread}/stat" for pid in pids for thread in _threads_of(pid))
-    return sum(_fields_of(path)[:1] in ([b"R"], [b"D"], [b"t"]) for path in paths)
+    return sum(state in (b"R", b"D", b"t") for state in _states_of(pids))
+
+
+def waits_for_the_disk(pids: list[int]) -> bool:
+    return b"D" in _states_of(pids)
+
+
+def _states_of(pids: list[int]) -> Iterator[bytes]:
+    for pid in pids:
+        for thread in _threads_of(pid):
+            yield from _fields_of(f"/proc/{pid}/task/{thread}/stat")[:1]
 
 
 def count_cores(pids: list[int]) -> int:

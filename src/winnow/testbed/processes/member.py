@@ -203,7 +203,11 @@ class Member:
 
     def kill(self) -> None:
         if self.process:
+            is_untraced = self.is_alive and not self.around.clock.tracing
+            unflushed = self._unflushed_lines() if is_untraced else []
             self.process.kill()
+            for line in unflushed:
+                self.around.on_output(self.id, line)
             self.read_logs(is_last=True)
             # Only if it ended by itself, since a kill may have cut a line in two.
             for log in self.logs if self.has_exited else ():
@@ -246,9 +250,12 @@ class Member:
         self.read_logs(is_last=True)
         printed = self.process.last_words if self.process else ""
         lines = [each for each in (printed, *(log.last_words for log in self.logs)) if each]
-        if self.around.target.check.never and self.around.options.flushes_lines:
-            lines += (line for pid in self.pids() for line in unflushed_lines(pid))
-        return lines
+        return lines + self._unflushed_lines()
+
+    def _unflushed_lines(self) -> list[str]:
+        if not (self.around.target.check.never and self.around.options.flushes_lines):
+            return []
+        return [line for pid in self.pids() for line in unflushed_lines(pid)]
 
     def close(self) -> None:
         for log in self.logs:

@@ -1,4 +1,4 @@
-"""Reads what a program has printed with glibc, and still keeps in the buffer of its stdout.
+"""Reads what a program has printed with glibc or musl, and still keeps in its stdout's buffer.
 
 Most programs are made to send each line at once (see output.py). That fails for one that is static
 or has cleared its environment, if the run is not traced. Its buffer is then found in its memory.
@@ -10,10 +10,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
-# Of glibc's `struct _IO_FILE`, which is part of its ABI: the start and end of the text, and the
-# descriptor. The upper half of its first field is a fixed mark.
-_STREAM = struct.Struct("=32xQQ64xi")
-_MARK = re.compile(b"\xad\xfb")
+# For each C library: how its FILE begins, and where that has the two ends of its text and its
+# descriptor. glibc's has a fixed mark, and musl's stdout the flags "permanent" and "write only".
+_STREAMS = {
+    re.compile(b"(?=..\xad\xfb)", re.DOTALL): struct.Struct("=32xQQ64xi"),
+    re.compile(b"\x05\x00{23}"): struct.Struct("=40xQ8xQ56xi"),
+}
+_LIBRARY = re.compile(rb"/libc\.so|/ld-musl-")
 _STDOUT = 1
 _MOST_BYTES = 1 << 20  # of a buffer, or of a program's initialised data
 
@@ -25,7 +28,7 @@ def unflushed_lines(pid: int) -> list[str]:
         program = bytes((process / "exe").readlink())
         for row in (process / "maps").read_bytes().splitlines():
             span, rights, *_ = row.split()
-            if rights == b"rw-p" and (row.endswith(program) or b"/libc.so" in row):
+            if rights == b"rw-p" and (row.endswith(program) or _LIBRARY.search(row)):
                 start, end = (int(each, 16) for each in span.split(b"-"))
                 if text := _buffer_among(_read(memory, start, end), memory):
                     return text.decode(errors="replace").splitlines()
@@ -33,11 +36,12 @@ def unflushed_lines(pid: int) -> list[str]:
 
 
 def _buffer_among(data: bytes, memory: BinaryIO) -> bytes:
-    for at in (mark.start() - 2 for mark in _MARK.finditer(data)):
-        if at % 8 == 0 and at + _STREAM.size <= len(data):
-            start, end, descriptor = _STREAM.unpack_from(data, at)
-            if descriptor == _STDOUT and start < end:
-                return _read(memory, start, end)
+    for mark, stream in _STREAMS.items():
+        for at in (each.start() for each in mark.finditer(data)):
+            if at % 8 == 0 and at + stream.size <= len(data):
+                *ends, descriptor = stream.unpack_from(data, at)
+                if descriptor == _STDOUT and 0 < min(ends) < max(ends):
+                    return _read(memory, min(ends), max(ends))
     return b""
 
 

@@ -44,15 +44,17 @@ class RouterKernel:
         self.outside: PrivateStack = hold(closing(_Outside(namespaces)))
         self.outside.far_stack = self.inside
         self.entrance = namespaces.entrance(self.inside.number, is_handed_over=True)
-        self._near, self._far, self.news = (
-            hold(each.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
-            for each in (self.inside, self.outside, self.inside)
-        )
-        self._carriers = {end.port: False for end in plan.ends}
+        self._far = hold(self.outside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
+        self._until_reboot = hold(ExitStack())
+        self._boot()
+
+    def _boot(self) -> None:
+        hold = self._until_reboot.enter_context
+        self._near = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
+        self.news = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
+        self._carriers = {end.port: False for end in self.plan.ends}
         self._hosts: Mapping[int, str] = {}
         self._add_interfaces()
-        self._first_interfaces = netlink.flags_of_interfaces(self._near).keys()
-        self._first_addresses = netlink.addresses(self._near)
         netlink.subscribe_to_routes(self.news)
 
     def _add_interfaces(self) -> None:
@@ -86,18 +88,13 @@ class RouterKernel:
                 netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
 
     def reboot(self) -> None:
-        """Undoes what its processes have done to its routes, addresses and interfaces."""
-        netlink.flush_routes(self._near)
-        self.set_hosts({})
-        for index in netlink.flags_of_interfaces(self._near).keys() - self._first_interfaces:
-            netlink.delete_interface(self._near, index)
-        for address in netlink.addresses(self._near) - self._first_addresses:
-            netlink.delete_address(self._near, address)
-        for link in self.plan.links:
-            with suppress(FileExistsError):
-                netlink.add_address(self._near, _FIRST_INDEX + link.port, link.address, 31)
-        for port in self.shut_ports():
-            netlink.bring_up(self._near, _FIRST_INDEX + port)
+        """Gives the router a new namespace, so that nothing is left of what its processes have
+        done. `news` is then another socket.
+        """
+        netlink.delete_cables(self._far)
+        self._until_reboot.close()
+        self.inside.renew()
+        self._boot()
 
     def shut_ports(self) -> set[int]:
         live = netlink.carriers(self._near)

@@ -69,7 +69,7 @@ class RouterTestbed(Testbed):
             for switch, plan in self._plans.items():
                 kernel = self._kernels[switch] = RouterKernel(plan, namespaces, resources)
                 self.poller.watch(kernel.news.fileno(), partial(self._note_routes, switch))
-                resources.callback(self.poller.forget, kernel.news.fileno())
+                resources.callback(self._forget_news, switch)
             resources.callback(wiring.close)
             wiring.connect_all()
         except OSError as error:
@@ -120,7 +120,16 @@ class RouterTestbed(Testbed):
         self.supervisor.crash(switch)
         for member in self.machines[switch].members.values():
             member.await_end()
-        self._kernels[switch].reboot()
+        self._forget_news(switch)
+        try:
+            (kernel := self._kernels[switch]).reboot()
+        except OSError as error:
+            raise testbed_failure(f"a router's network cannot be made anew: {error}") from error
+        self.poller.watch(kernel.news.fileno(), partial(self._note_routes, switch))
+        self._note_routes(switch)
+
+    def _forget_news(self, switch: int) -> None:
+        self.poller.forget(self._kernels[switch].news.fileno())
 
     def stop(self) -> None:
         super().stop()
