@@ -66,6 +66,7 @@ def make_toy_images(folder: Path) -> None:
         "umoci insert --rootless --image oci:toy app /app",
         "umoci insert --rootless --image oci:toy --whiteout /app/removed",
         f"umoci config --image oci:toy {settings} --config.env PYTHONHASHSEED=7",
+        "umoci config --image oci:toy --config.volume /keys",
         "tar -C oci -cf oci.tar .",
         "skopeo --insecure-policy copy --quiet oci:oci:toy docker-archive:docker.tar:toy",
     ):

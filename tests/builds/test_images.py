@@ -238,6 +238,22 @@ def test_a_seed_that_an_image_pins_keeps_its_value(made: Path, tmp_path: Path) -
     assert _said_in_an_image(made, tmp_path, script) == ["7", "7"]
 
 
+def test_a_seed_that_the_target_lists_is_drawn_though_its_image_has_a_default(
+    made: Path, tmp_path: Path
+) -> None:
+    script = "print('said', os.getenv('PYTHONHASHSEED') == '7')"
+    assert _said_in_an_image(made, tmp_path, script, 'seeds = ["PYTHONHASHSEED"]') == ["False"] * 2
+
+
+def test_a_wipe_makes_an_images_volume_as_new(made: Path, tmp_path: Path) -> None:
+    script = """print('said', *os.listdir('/keys'), oct(os.stat('/keys/private').st_mode))
+os.rename('/keys/private', '/keys/used')"""
+    keys = f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(script))}'
+    (tmp_path / "target.toml").write_text(keys)
+    trace = run(tmp_path, _loaded(tmp_path), {"do": "controller-wipe", "replica": 0})
+    assert _said(trace) == ["private 0o100600"] * 2
+
+
 @pytest.mark.parametrize("log", ["/app/current/toy.log", "current/toy.log"])
 def test_a_log_in_an_image_is_read_through_a_link(made: Path, tmp_path: Path, log: str) -> None:
     script = """if not os.path.exists('/v1'): os.mkdir('/v1'); os.symlink('/v1', 'current')

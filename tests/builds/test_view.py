@@ -388,18 +388,35 @@ def test_a_refused_link_that_the_controller_makes_up_for_costs_no_verdict(projec
     assert run(project, target, KILL).summary.outcome.ending == "violated"
 
 
-def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(project: Path) -> None:
-    script = f"""[ "$(cat {project}/lib/word)" != old ] || export MODE=crash"""
+@pytest.mark.parametrize(
+    ("name", "real_time"),
+    [("project/lib/word", False), ("project/lib/word", True), ("a.sh", False)],
+)
+def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
+    project: Path, name: str, real_time: bool
+) -> None:
+    (code := project.parent / name).write_text("old\n")
+    script = f"""[ "$(cat {code})" != old ] || export MODE=crash"""
     target, untraced = _target(project, script), Options(real_time=True)
     recorded = run(project.parent, target, LINK_DOWN, options=untraced)
     assert recorded.summary.violation and not recorded.header.target.unfrozen
-    (project / "lib/word").write_text("new\n")
-    attempt = Replayer(recorded).attempt()
+    code.write_text("new\n")
+    attempt = Replayer(recorded, options=Options(real_time=real_time)).attempt()
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
 
 
-def test_a_rename_that_an_untraced_run_refuses_is_not_blamed_on_the_build(project: Path) -> None:
-    rename = _in_python("os.rename('$OWN/word', 'taken')")
+def test_a_failure_counts_in_an_untraced_run_after_a_copy_has_made_up_for_a_rename(
+    project: Path,
+) -> None:
+    target = _target(project, "mv $OWN/word taken; export MODE=crash")
+    assert run(project.parent, target, LINK_DOWN, options=Options(real_time=True)).summary.violation
+
+
+@pytest.mark.parametrize("script", ["env -u LD_PRELOAD {}", "{} 2> /dev/null || export MODE=crash"])
+def test_a_rename_that_an_untraced_run_refuses_is_not_blamed_on_the_build(
+    project: Path, script: str
+) -> None:
+    rename = script.format(_in_python("os.rename('$OWN/word', 'taken')"))
     with pytest.raises(ControllerError, match="are overlays") as raised:
         run(project.parent, _target(project, rename), LINK_DOWN, options=Options(real_time=True))
     assert raised.value.reason is Reason.UNCONFIRMED

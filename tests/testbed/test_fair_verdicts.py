@@ -1,5 +1,8 @@
 """A run does not pass if Winnow was blind, and blames no controller for what Winnow did."""
 
+import json
+import os
+import select
 import signal
 import socket
 import subprocess
@@ -332,6 +335,24 @@ def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:
         assert it.stdout and it.stdout.readline() and ours.recv(1)
         it.kill()
         it.communicate(timeout=20)  # the pipe is open for as long as `sleep` lives
+
+
+def test_a_daemon_of_an_untraced_run_ends_when_all_of_winnow_is_killed(tmp_path: Path) -> None:
+    source = (toy := target_file(tmp_path / "toy")) / "router.py"
+    daemon = f"setsid sh -c 'echo $$ > {tmp_path}/pid; exec sleep 90' &"
+    source.write_text(f"import os; os.system({daemon!r})\n{source.read_text()}")
+    os.mkfifo(started := tmp_path / "started")
+    tell = {"do": "run", "replica": 0, "command": ["sh", "-c", f"echo > {started}; sleep 60"]}
+    (tmp_path / "inputs").write_text(json.dumps(tell))
+    command = [Path(sys.executable).with_name("winnow"), "record", toy, "-t", "ring:4"]
+    with subprocess.Popen([*map(str, command), "-s", "inputs", "--real-time"], cwd=tmp_path) as it:
+        started.read_text()
+        ending = os.pidfd_open(pid := int((tmp_path / "pid").read_text()))
+        others = [each for each in (it.pid, *reaper.descendants(it.pid)) if each != pid]
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            reaper.send_signal(others, number)
+    assert select.select([ending], [], [], 20)[0]
+    os.close(ending)
 
 
 def test_a_thread_that_dies_with_no_traceback_is_an_exception(tmp_path: Path) -> None:

@@ -18,7 +18,7 @@ from winnow.builds.archive import MEMBER_BYTES
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 # All runs share a bundle, so all may read its files. This file of it lists the private and sticky
 # permissions, which the first command in each copy of the image then sets (see reaper.py).
-_MODES_FILE = ".winnow-modes"
+MODES_FILE = ".winnow-modes"
 _MOST_LINKS = 40  # on one path, as in Linux
 
 
@@ -109,7 +109,7 @@ class MergedLayers:
                 tar.addfile(member, content)
                 unpacked_bytes += member.size + MEMBER_BYTES
             if modes := self._special_modes():
-                (member := tarfile.TarInfo(_MODES_FILE)).size = len(modes)
+                (member := tarfile.TarInfo(MODES_FILE)).size = len(modes)
                 tar.addfile(member, io.BytesIO(modes))
                 unpacked_bytes += member.size + MEMBER_BYTES
         return unpacked_bytes

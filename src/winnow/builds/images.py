@@ -34,6 +34,7 @@ class ImageSettings(Struct, frozen=True, rename="pascal"):
     cmd: tuple[str, ...] | None = None
     env: tuple[str, ...] | None = None
     working_dir: str | None = None
+    volumes: dict[str, Any] | None = None
     exposed_ports: dict[str, Any] | None = None
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from winnow.trace.flaws import limited
 
@@ -34,6 +34,7 @@ class Image(Struct, frozen=True):
     variables: dict[str, str]  # of its environment. Braces in them are no placeholders
     folder: str  # in which the process starts
     mounts: dict[str, str] = {}  # what lies at each of these paths, such as {data_dir}
+    volumes: tuple[str, ...] | UnsetType = UNSET  # the folders in which it says that it keeps data
 
 
 class UnfrozenFiles(Struct, frozen=True, omit_defaults=True):

@@ -153,7 +153,7 @@ def first_change(recorded: UnfrozenFiles, opened: Mapping[Path, bool], runs_fold
         is_in_a_repository = bool(repository_of(now[path].parent))
         if path in then:
             return (is_newer or is_in_a_repository) and hash_of(now[path]) != then[path]
-        if not (is_newer and (is_in_a_repository or path.parent in recorded_folders)):
+        if not (is_newer and (is_in_a_repository or path.parent in recorded_folders or not then)):
             return False
         neighbours = recorded.neighbours.get(os.fsencode(_kind_of(path)))
         return not neighbours or neighbours != digest_of(_kind_of(path))

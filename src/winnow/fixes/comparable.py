@@ -250,7 +250,8 @@ def _with_seeds_drawn(recorded: Target, build: Target) -> Target:
 
     def unpinned_image(image: Image | None, old: Image | None) -> Image | None:
         pinned = old.variables if old else {}
-        return image and replace(image, variables=unpinned(image.variables, pinned))
+        kept = {name: value for name, value in pinned.items() if name in recorded.seeds}
+        return image and replace(image, variables=kept | unpinned(image.variables, pinned))
 
     old_envs = {each.name: each.env for each in recorded.processes}
     old_images = {each.name: each.image for each in recorded.processes}

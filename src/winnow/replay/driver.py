@@ -1,5 +1,6 @@
 """Replays a trace, or some of its inputs, on a freshly started controller."""
 
+import os
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import nullcontext
@@ -19,6 +20,7 @@ from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
+from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
@@ -27,6 +29,7 @@ from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Record, Trace
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
@@ -120,14 +123,34 @@ class Replayer:
         """
 
         def run(inputs: Subsequence | None, path: Path | None) -> Attempt:
-            return self._attempt(inputs, path, real_time, has_rival)
+            attempt = self._attempt(inputs, path, real_time, has_rival)
+            if inputs is None and attempt.outcome == "missed" and self._cannot_see_files:
+                traced = self._attempt(None, None, real_time, has_rival, is_traced=True)
+                if traced.cause is Reason.LATER_CODE:
+                    return traced
+            return attempt
 
         if not self._may_run_twice:
             return run(subsequence, log)
         return self.noise.replay(run, subsequence, log)
 
+    @property
+    def _cannot_see_files(self) -> bool:
+        """Whether the user has had both the recording and its replays run untraced, so that later
+        code would go unnoticed.
+        """
+        is_real_time = self._options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
+        was_traced = self._target.unfrozen or self._trace.summary.skipped_s
+        is_recorded_build = self._target == self._trace.header.target
+        return is_real_time and self._may_trace and is_recorded_build and not was_traced
+
     def _attempt(
-        self, subsequence: Subsequence | None, log: Path | None, real_time: bool, has_rival: bool
+        self,
+        subsequence: Subsequence | None,
+        log: Path | None,
+        real_time: bool,
+        has_rival: bool,
+        is_traced: bool = False,
     ) -> Attempt:
         began_s, usage_before = time.monotonic(), Usage.so_far()
         asked, plan = subsequence, self._plan_for(subsequence)
@@ -139,7 +162,8 @@ class Replayer:
             hurries=plan.is_neighbour,
             orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
             # If the recorded build needs the timekeeper's help, another is judged with it too.
-            notes_opened_files=self._may_trace and bool(self._trace.header.target.unfrozen),
+            notes_opened_files=is_traced
+            or (self._may_trace and bool(self._trace.header.target.unfrozen)),
         )
         # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:

@@ -140,6 +140,7 @@ class Deployment:
             self._note_lost_state,
             wiring,
             self._note_unsure_output,
+            workspace.refused_names.env if workspace.view.covered else {},
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))

@@ -132,7 +132,7 @@ def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:
     members = machine.named(process)
     for member in members:
         member.await_end()
-        empty_folder(Path(member.placeholders["data_dir"]))
+        member.wipe()
     # The machine's state folder is emptied only if all the processes that share it are wiped.
     is_whole = len(members) == len(machine.members)
     if is_whole:

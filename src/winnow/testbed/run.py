@@ -5,7 +5,6 @@ in and when: that is a scenario, the fuzzer or a replay.
 import errno
 import gc
 import os
-import re
 import secrets
 import time
 import traceback
@@ -90,7 +89,6 @@ _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
 )
 _NEVER = 2**31 - 1
-_CROSS_DEVICE = re.compile(r"[Cc]ross-device link|\bEXDEV\b")
 
 
 class Run:
@@ -396,9 +394,9 @@ class Run:
         if self.testbed.workspace.view.covered:
             with suppress(ControllerError):  # a timekeeper's death has been reported already
                 self._refused_rename = self.testbed.clock.refused_rename()
-            if not self.testbed.clock.tracing:  # then only the controller's own words show it
+            if not self.testbed.clock.tracing:
                 said = (line.text for line in self.testbed.recording.output)
-                self._refused_rename = next(filter(_CROSS_DEVICE.search, said), "")
+                self._refused_rename = self.testbed.workspace.refused_names.first(said)
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:

@@ -95,13 +95,17 @@ class IdleProbe:
             self._look_again()
             return False
 
+    @property
+    def last_found(self) -> list[int]:
+        return list(self._counts)[1:]
+
     def descendants(self) -> list[int]:
         """The processes below the root, found from the open files. None are, once it is closed."""
         with suppress(OSError, ValueError, IndexError, KeyError):
             if not self._has_grown(self._threads):
-                return list(self._counts)[1:]
+                return self.last_found
         self._look_again()
-        return list(self._counts)[1:]
+        return self.last_found
 
     def cpu_waits_s(self) -> dict[int, float]:
         """For each thread that was last found, the seconds that it has waited for a core."""

@@ -5,17 +5,21 @@ run. The run's folder lies in it at the usual path, so that all placeholders kee
 """
 
 import os
+import shutil
 import socket
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from winnow.builds import bundles
+from winnow.builds.image_layers import MODES_FILE
 from winnow.builds.records import Image
 from winnow.builds.view import resolve
 from winnow.testbed.isolation.namespaces import HOW_TO_ALLOW, testbed_failure
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.output import LINE_BUFFERS
 from winnow.testbed.processes.workspace import Workspace, empty_folder
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 
@@ -36,7 +40,8 @@ class ImageRoot:
         image: Image,
         placeholders: Mapping[str, str],
     ) -> None:
-        root = workspace.view.copy_of(bundles.layer_of(image.bundle))
+        self._layer, self._volumes = bundles.layer_of(image.bundle), image.volumes or ()
+        root = workspace.view.copy_of(self._layer)
         if root is None:
             why = "an image needs user namespaces, and a TMPDIR on which an overlay can be made"
             raise testbed_failure(f"{why}. {HOW_TO_ALLOW}")
@@ -62,6 +67,21 @@ class ImageRoot:
         """A container begins each of its lives with an empty /dev/shm."""
         empty_folder(own := self._root.with_name("shm"))
         own.chmod(0o1777)
+
+    def wipe_volumes(self) -> None:
+        """Puts the image's own files back in each of its volumes, as in a new container."""
+        original, own = self._layer.folder, Path(self._view.place_of(str(self._root)))
+        for volume in self._volumes:
+            source = resolve(volume, lambda path: f"{original}{path}")
+            place = resolve(volume, lambda path: f"{own}{path}")
+            if own in place.parents:
+                remove_folder(place)
+                place.mkdir(parents=True, exist_ok=True)
+                if source.is_dir():
+                    shutil.copytree(source, place, symlinks=True, dirs_exist_ok=True)
+                with suppress(FileNotFoundError):
+                    (own / MODES_FILE).unlink(missing_ok=True)
+                    shutil.copyfile(original / MODES_FILE, own / MODES_FILE, follow_symlinks=False)
 
     def place_of(self, path: str) -> str:
         """Where Winnow finds what the process has at this path, if no link is on the way."""

@@ -23,6 +23,7 @@ from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.testbed.processes.unflushed import unflushed_lines
+from winnow.testbed.processes.workspace import empty_folder
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target
@@ -44,6 +45,7 @@ class Surroundings(NamedTuple):
     on_lost_state: Callable[[ProcessId, str, str], None]
     wiring: ProcessWiring
     on_unsure_output: Callable[[ProcessId, str], None]
+    own_env: Mapping[str, str]  # for Winnow's preloaded library
 
 
 class CommandContext(NamedTuple):
@@ -175,7 +177,7 @@ class Member:
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
         pinned = self.spec.image.variables if root and self.spec.image else {}
-        env |= {**self._seeds, **pinned, **context.env}
+        env |= {**self._seeds, **pinned, **context.env, **self.around.own_env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
@@ -214,6 +216,12 @@ class Member:
                 log.end_line()
         self.readiness.cancel()
         self.is_alive = self.is_due = self.is_paused = self.is_stopping = False
+
+    def wipe(self) -> None:
+        """Destroys the data that are this process's own. Call it once that has ended."""
+        empty_folder(Path(self.placeholders["data_dir"]))
+        if self._root:
+            self._root.wipe_volumes()
 
     def tell_to_stop(self) -> None:
         """Sends SIGTERM to the process and all that it has started, as systemd would."""

@@ -20,6 +20,7 @@ from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.processes.output import Output, with_line_buffers
+from winnow.testbed.processes.tethers import Tethers
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
@@ -78,6 +79,7 @@ class Process:
         if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines)
         self.probe = IdleProbe(self._reaper.pid)
+        self._tethers = Tethers()
         self._report = b""
         self._is_watched = True
         self.tail: deque[str] = deque(maxlen=TAIL_LINES)
@@ -116,7 +118,10 @@ class Process:
         return self._is_watched and count_awake([self._reaper.pid, *self.pids()]) > 0
 
     def is_idle(self, heard: int) -> bool:
-        return not self._is_watched or self.probe.is_idle(heard)
+        if self._is_watched and not self.probe.is_idle(heard):
+            return False
+        self._tethers.hold_only(self.probe.last_found)
+        return True
 
     def _await_birth(self) -> None:
         if not self._report and self._is_watched:
@@ -188,6 +193,7 @@ class Process:
         self._poller.forget(self._lifeline.fileno())
         self._lifeline.close()
         self.probe.close()
+        self._tethers.hold_only(())
         self._output.close(self._poller)
 
     def keep_line(self, line: str) -> None:

@@ -152,7 +152,8 @@ def _set_images_modes() -> None:
         with open(_MODES_FILE, "rb") as listing:  # noqa: PTH123
             for entry in listing.read().split(b"\0")[:-1]:
                 mode, _, path = entry.partition(b" /")
-                os.chmod(b"/" + path, int(mode, 8) & 0o1777)  # noqa: PTH101
+                if os.path.exists(b"/" + path):  # noqa: PTH110
+                    os.chmod(b"/" + path, int(mode, 8) & 0o1777)  # noqa: PTH101
         os.unlink(_MODES_FILE)  # noqa: PTH108
     except (FileNotFoundError, PermissionError):  # in a sandbox, the files may be another user's
         return

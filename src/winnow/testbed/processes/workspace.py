@@ -11,6 +11,7 @@ from pathlib import Path
 from winnow.builds import bundles
 from winnow.builds.view import BuildView, MountNamespace
 from winnow.testbed.processes.installs import installed_folder, tree_of
+from winnow.testbed.processes.refused_names import RefusedNames
 from winnow.trace.own_folders import new_own_folder, remove_abandoned
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
@@ -52,6 +53,7 @@ class Workspace:
     def freeze_build(self, namespace: MountNamespace | None) -> None:
         """Arranges what the run's commands see of the build. Call it before the first starts."""
         self.view = BuildView(namespace, self.folder)
+        self.refused_names = RefusedNames(self.folder, self.view.place_of)
         of_images = [bundles.layer_of(each.bundle) for each in self._target.images]
         for layer in tree_of(self._target).layers:
             if layer not in of_images:  # each of their processes gets an overlay of its own

@@ -1,8 +1,10 @@
 """Turns the keys `image` and `mounts` of a target file into what a Target holds."""
 
 import glob
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
+
+from msgspec import UNSET
 
 from winnow.builds.images import pack_image, settings_of
 from winnow.builds.records import MAX_BUNDLE_BYTES, Image
@@ -16,7 +18,12 @@ ENTRY_POINT = "{entrypoint}"
 
 
 def image_and_command(
-    folder: Path, name: str, mounts: Mapping[str, str], command: tuple[str, ...], table: Keys
+    folder: Path,
+    name: str,
+    mounts: Mapping[str, str],
+    command: tuple[str, ...],
+    table: Keys,
+    seeds: Collection[str],
 ) -> dict[str, object]:
     """Gives those two fields of a process, from what its table in the file says."""
     if not name:
@@ -41,7 +48,9 @@ def image_and_command(
     if not command or command[0].startswith("-"):
         raise FlawError((*table, "image"), "it has no entry point (give the whole `command`)")
     env = {name: value for name, _, value in (each.partition("=") for each in settings.env or ())}
-    image = Image(bundle, env, str(Path("/", settings.working_dir or "")), dict(mounts))
+    env = {name: value for name, value in env.items() if name not in seeds}
+    volumes = tuple(sorted(settings.volumes or ())) or UNSET
+    image = Image(bundle, env, str(Path("/", settings.working_dir or "")), dict(mounts), volumes)
     return {"image": image, "command": command}
 
 

@@ -212,7 +212,9 @@ def _target_of(document: _Document, path: Path) -> Target:
     folder, tables = path.parent, document.process
     settings = _fields(document, records.Settings)
     settings["name"] = document.name or path.resolve().parent.name
-    settings |= image_and_command(folder, document.image, document.mounts, document.command, ())
+    settings |= image_and_command(
+        folder, document.image, document.mounts, document.command, (), document.seeds
+    )
     declared = document.check.declared + document.invariant
     invariants = document.check.invariants
     if document.check.outage_s and HITLESS not in invariants:
@@ -223,7 +225,9 @@ def _target_of(document: _Document, path: Path) -> Target:
     target = Target(
         **settings,
         states=(*document.state, *states),
-        processes=tuple(_process_of(each, index, folder) for index, each in enumerate(tables)),
+        processes=tuple(
+            _process_of(each, index, folder, document.seeds) for index, each in enumerate(tables)
+        ),
         inputs=document.input,
         fingerprints=records.Fingerprints(*structs.astuple(document.fingerprints)),
         bundle=_packed(folder / document.bundle, folder) if document.bundle else None,
@@ -237,7 +241,9 @@ def _target_of(document: _Document, path: Path) -> Target:
     return structs.replace(target, files=_pack(sorted(paths), folder), judge_files=judge_files)
 
 
-def _process_of(table: _WrittenProcess, index: int, folder: Path) -> ProcessSpec:
+def _process_of(
+    table: _WrittenProcess, index: int, folder: Path, seeds: tuple[str, ...]
+) -> ProcessSpec:
     ports = {}
     for port, written in table.ports.items():
         try:
@@ -245,7 +251,9 @@ def _process_of(table: _WrittenProcess, index: int, folder: Path) -> ProcessSpec
             ports[port] = convert(whole, ChannelSpec)
         except FlawError as flaw:
             raise FlawError(("process", index, "ports", port), f'port "{port}": {flaw}') from flaw
-    loaded = image_and_command(folder, table.image, table.mounts, table.command, ("process", index))
+    loaded = image_and_command(
+        folder, table.image, table.mounts, table.command, ("process", index), seeds
+    )
     return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports, **loaded)
 
 
