@@ -22,6 +22,7 @@ from tests.testbed.faults.routers import (
     verdict_of,
 )
 from tests.testbed.processes.test_line_buffers import compiled
+from winnow.replay.driver import Replayer
 from winnow.testbed.channels import shared_wiring
 from winnow.testbed.channels.ports import UnlistedTraffic
 from winnow.testbed.errors import ControllerError
@@ -418,8 +419,8 @@ def test_a_controller_is_not_blamed_while_the_only_machine_of_its_store_is_down(
     assert "say so in `needs`" in verdict_of(trace)
 
 
-def _calling_a_helper(listens: str, calls: str) -> Target:
-    code = f"import socket, time; time.sleep(5); door = {listens}; time.sleep(999)"
+def _calling_a_helper(listens: str, calls: str, after_s: float = 5) -> Target:
+    code = f"import socket, time; time.sleep({after_s}); door = {listens}; time.sleep(999)"
     helper = ProcessSpec("helper", ("{python}", "-c", code))
     harm = f"{AT_NEWS_OF_A_PORT}; {calls} and os._exit(1)"
     return _beside(patched(router(), AT_NEWS_OF_A_PORT, harm), helper)
@@ -434,15 +435,40 @@ def test_a_refused_first_call_to_a_late_port_is_not_blamed_on_the_caller(tmp_pat
         run(tmp_path, target, {"do": "settle", "wait": 10}, LINK_DOWN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name belongs to one network")
-def test_a_process_is_not_blamed_for_a_call_to_an_abstract_socket_of_its_machine(
-    tmp_path: Path,
-) -> None:
-    target = _calling_a_helper(
+_UDP, _UDP6 = (
+    "socket.socket(type=socket.SOCK_DGRAM)",
+    "socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)",
+)
+_UNCARRIED = {
+    "abstract socket @door": (
         "socket.create_server(chr(0) + 'door', family=socket.AF_UNIX)",
         "socket.socket(socket.AF_UNIX).connect_ex(chr(0) + 'door')",
-    )
-    assert verdict_of(run(tmp_path, target, {"do": "settle", "wait": 10}, LINK_DOWN)) != "crash"
+    ),
+    "port 7000 .* by IPv6": (
+        "socket.create_server(('::1', 7000), family=socket.AF_INET6)",
+        "socket.socket(socket.AF_INET6).connect_ex(('::1', 7000))",
+    ),
+    "UDP by IPv6": (f"{_UDP6}; door.bind(('::1', 7000))", f"{_UDP6}.sendto(b'x', ('::1', 7000))"),
+    "multicast": (f"{_UDP}; door.bind(('', 7000))", f"{_UDP}.sendto(b'x', ('224.0.0.1', 7000))"),
+}
+
+
+@pytest.mark.parametrize("real_time", ["0", "1"])
+@pytest.mark.parametrize("name", _UNCARRIED)
+def test_a_process_is_not_blamed_for_traffic_that_winnow_does_not_carry(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, real_time: str
+) -> None:
+    monkeypatch.setenv("WINNOW_REAL_TIME", real_time)
+    with pytest.raises(ControllerError, match=f"{name}.*does not carry") as raised:
+        run(tmp_path, _calling_a_helper(*_UNCARRIED[name], after_s=0), LINK_DOWN)
+    assert raised.value.reason is Reason.UNCONFIRMED
+
+
+@pytest.mark.parametrize("name", _UNCARRIED)
+def test_a_socket_that_nobody_tries_to_reach_excuses_no_crash(tmp_path: Path, name: str) -> None:
+    trace = run(tmp_path, _calling_a_helper(_UNCARRIED[name][0], "True", after_s=0), LINK_DOWN)
+    assert verdict_of(trace) == "crash"
+    assert Replayer(trace).attempt(real_time=True).cause is not Reason.UNCONFIRMED
 
 
 def test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict(

@@ -296,7 +296,56 @@ def test_a_controller_that_goes_by_adjtimex_is_not_blamed(tmp_path: Path) -> Non
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timekeeper fires it")
+def test_an_ignored_signal_does_not_restart_a_sockets_timeout(tmp_path: Path) -> None:
+    code = """
+        import contextlib, signal, socket, subprocess
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        subprocess.Popen(["sh", "-c", "for _ in 1 2; do sleep 1.4; kill -USR1 $PPID; done"])
+        near, far = socket.socketpair()
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("2q", 3, 0))
+        began_s = time.monotonic()
+        with contextlib.suppress(BlockingIOError):
+            near.recv(1)
+        took_s = time.monotonic() - began_s
+
+        def react(switch):
+            assert 2.9 < took_s < 5.5, took_s
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+def test_a_controller_that_keeps_a_late_starters_stat_open_is_not_blamed(tmp_path: Path) -> None:
+    code = """
+        import subprocess
+        time.sleep(1)
+        child = subprocess.Popen(["sleep", "0.5"])
+        stat = os.open(f"/proc/{child.pid}/stat", os.O_RDONLY)
+        os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+
+        def react(switch):
+            assert b") Z" in os.pread(stat, 99, 0), "its child seems to live"
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its answer comes in real time")
+def test_a_controller_that_asks_an_outside_program_through_a_file_is_not_blamed(
+    tmp_path: Path,
+) -> None:
+    code = f"""
+        def react(switch):
+            open("{tmp_path}/question", "w").close()
+            time.sleep(1.5)
+            assert not os.path.exists("{tmp_path}/question"), "nobody has answered"
+    """
+    script = "while sleep 0.1; do [ ! -e question ] || (sleep 0.9; rm question); done"
+    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path) as outside:
+        try:
+            require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+        finally:
+            outside.kill()
+
+
 def test_a_controller_that_counts_the_overruns_of_a_timer_is_not_blamed(tmp_path: Path) -> None:
     code = """
         import ctypes, signal

@@ -29,6 +29,7 @@ from winnow.testbed.channels.datagrams import Datagrams, PathToPort
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Bell, Door, DoorState, Ring
 from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, LOOPBACK, ephemeral_ports
+from winnow.testbed.channels.uncarried import UncarriedTraffic
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.exchange import Exchange
@@ -83,6 +84,7 @@ class PrivateWiring(ProcessWiring):
         self._once_found: set[tuple[int, int]] = set()
         self._missed: dict[tuple[int | None, int], str] = {}
         self._refused_once: set[tuple[ProcessId, int]] = set()
+        self._uncarried = UncarriedTraffic(self.poller, clock, self._udp_ports_of)
         self._bounces: list[Bounces] = []
         self._bounced: dict[tuple[ProcessId, Address], None] = {}  # the latest come last
 
@@ -95,6 +97,7 @@ class PrivateWiring(ProcessWiring):
 
     def _add_network(self, process: ProcessId) -> None:
         network = self._networks[process] = self._make_network(process.machine)
+        self._uncarried.watch(process, network.inside)
         for stack in network.stacks:
             bell = Bell(stack)
             self._bells[stack] = process, bell
@@ -152,6 +155,7 @@ class PrivateWiring(ProcessWiring):
         assert caller
         self._ports[endpoint].host = call.called_host
         self._refused_once.discard((caller, endpoint.real_port))
+        self._uncarried.reached.add((caller, endpoint.real_port))
         if not endpoint.channel and COMMANDS not in (caller.name, endpoint.owner.name):
             self._unrecorded.add((caller, endpoint.owner))
         dial = Dial(door.far_stack, [call.called_host], endpoint.real_port, call.source)
@@ -355,6 +359,9 @@ class PrivateWiring(ProcessWiring):
         }
         return sorted(missed)[:_MOST_MISSED_CALLS]
 
+    def uncarried_traffic(self) -> str:
+        return self._uncarried.describe()
+
     def unrecorded_pairs(self) -> Iterator[tuple[ProcessId, ProcessId]]:
         return iter(self._unrecorded)
 
@@ -364,6 +371,7 @@ class PrivateWiring(ProcessWiring):
         for port in list(self._ports.values()):
             self._remove(port)
         self._datagrams.close()
+        self._uncarried.close()
         for _, bell in self._bells.values():
             self.poller.forget(bell.fileno())
             bell.close()

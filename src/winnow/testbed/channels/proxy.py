@@ -144,7 +144,7 @@ class Proxy:
                 "unread than its socket holds"
             )
         reasons = self.wiring.why_unfaithful(), *self.complaints(), *sorted(self._guesses)
-        return "; ".join(filter(None, reasons))
+        return "; ".join(filter(None, reasons)) or self.wiring.uncarried_traffic()
 
     @property
     def awaits_a_death(self) -> bool:

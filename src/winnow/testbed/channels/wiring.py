@@ -128,6 +128,10 @@ class ProcessWiring(ABC):
         """Why the run can have no verdict, if the network did not do what the scenario said."""
         return ""
 
+    def uncarried_traffic(self) -> str:
+        """Describes traffic of a kind that cannot pass between processes, if there was any."""
+        return ""
+
     def missed_calls(self) -> list[str]:
         """Describes calls that were refused only because the caller's network is its own."""
         return []

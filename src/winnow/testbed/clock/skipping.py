@@ -38,7 +38,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
-_ANSWER = struct.Struct("=qqqqqqq200s200s")
+_ANSWER = struct.Struct("=qqqqqiiq200s200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
 
@@ -61,7 +61,8 @@ class SkippingClock:
         self.has_signalled = False
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
         # Whether it has flushed lines or made a rename, as no untraced run could have.
-        self.has_helped = False
+        self.has_helped = self.has_untraced_commands = False
+        self._has_refused_abstract_call = False
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
         self._listed = self._refused_name = b""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
@@ -150,6 +151,11 @@ class SkippingClock:
         self._fetch_news()
         return self._refused_name.partition(b"\0")[0].decode(errors="replace")
 
+    def may_have_refused_abstract_call(self) -> bool:
+        """Whether a call to an abstract Unix socket was refused, or nobody was there to see it."""
+        self._fetch_news()
+        return bool(self._has_refused_abstract_call) or self.has_untraced_commands
+
     def _fetch_news(self) -> None:
         if self._timekeeper and self._has_adopted:  # only an answer brings the news
             self.pass_time(0, 0, may_skip=False)
@@ -205,7 +211,9 @@ class SkippingClock:
             self._poller.keep_up()
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
-                its_input.send(bytes([self._ask(kind, pid, self._pace_of(owner), 0, 0, 0)]))
+                is_adopted = self._ask(kind, pid, self._pace_of(owner), 0, 0, 0)
+                self.has_untraced_commands |= not is_adopted
+                its_input.send(bytes([is_adopted]))
                 self.has_signalled = True
 
     def _pace_of(self, owner: Hashable) -> int:
@@ -276,7 +284,8 @@ class SkippingClock:
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
-        self.opened_listeners, self.closed_listeners, self._is_spoilt, self.has_helped = news
+        self.opened_listeners, self.closed_listeners, *flags = news
+        self._is_spoilt, self.has_helped, self._has_refused_abstract_call = flags
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))
         return bool(is_yes)

@@ -139,6 +139,11 @@ def _reserve_ports(network: int, ports: bytes) -> None:
     _write("/proc/sys/net/ipv4/ip_local_reserved_ports", ports)
 
 
+def _open_table(network: int, name: str) -> list[int]:
+    _check(_libc.setns(network, _NEW_NETWORK))
+    return [os.open(f"/proc/self/net/{name}", os.O_RDONLY)]
+
+
 def _make_sockets(network: int, family: int, kind: int, protocol: int, count: int) -> list[int]:
     _check(_libc.setns(network, _NEW_NETWORK))
     return [_socket.socket(family, kind, protocol).detach() for _ in range(count)]
@@ -177,6 +182,7 @@ def _serve(winnow: _socket.socket) -> None:
         _make_network_to_hand_over,
         _renew_network,
         _reserve_ports,
+        _open_table,
         _make_sockets,
         _fork_reaper,
     )

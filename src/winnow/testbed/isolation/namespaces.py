@@ -150,6 +150,14 @@ class Namespaces:
         if ports:
             self._ask("reserve_ports", network, ",".join(map(str, ports)).encode())
 
+    def read_table(self, network: int, name: str) -> str:
+        """A file of /proc/net, as this network has it. It is empty if the kernel has none such."""
+        with suppress(FileNotFoundError):
+            for descriptor in self._ask("open_table", network, name)[1]:
+                with os.fdopen(descriptor, errors="replace") as table:
+                    return table.read()
+        return ""
+
     def make_sockets(
         self, network: int, family: int, kind: int, protocol: int, count: int
     ) -> list[int]:

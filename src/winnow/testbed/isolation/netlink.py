@@ -306,14 +306,16 @@ def find_socket(kernel: socket.socket, own: Address, peer: Address) -> SocketDet
     return SocketDetails(unread_bytes, inode, expires_ms / 1000 if timer == _KEEPALIVE else inf)
 
 
-def waiting_ports(kernel: socket.socket, protocol: int) -> set[int]:
+def waiting_ports(kernel: socket.socket, protocol: int, *families: int) -> set[int]:
     """The ports on which some socket of this protocol waits for callers."""
-    return bound_ports(kernel, protocol, _WAITING_STATES[protocol])
+    return bound_ports(kernel, protocol, _WAITING_STATES[protocol], *families)
 
 
-def bound_ports(kernel: socket.socket, protocol: int, states: int = _ANY_STATE) -> set[int]:
+def bound_ports(
+    kernel: socket.socket, protocol: int, states: int = _ANY_STATE, *families: int
+) -> set[int]:
     ports = set()
-    for family in (socket.AF_INET, socket.AF_INET6):
+    for family in families or (socket.AF_INET, socket.AF_INET6):
         query = struct.pack("=BB2xI48x", family, protocol, states)
         answers = _ask(kernel, _SOCKETS_BY_FAMILY, _DUMP, query)
         ports |= {int.from_bytes(each[4:6]) for each in answers}

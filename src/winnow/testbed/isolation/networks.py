@@ -56,6 +56,9 @@ class Networks(ExitStack):
             inside = self.enter_context(closing(PrivateStack(self._namespaces)))
             # Winnow's own calls in there, such as the switches', must not take one as their source.
             self._namespaces.reserve_ports(inside.number, self._layout.fixed_ports)
+            # Without a route, multicast would fail and leave no sign (see channels/uncarried.py).
+            with inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE) as kernel:
+                netlink.add_route(kernel, netlink.LOOPBACK_INDEX, "224.0.0.0", 3, is_own=False)
             if not self._layout.uses_addresses:
                 return ProcessNetwork(inside, None, self._namespaces.entrance(inside.number))
             outside = self.enter_context(closing(PrivateStack(self._namespaces)))

@@ -57,9 +57,9 @@ class Stack:
     def has_listener(self, address: Address) -> bool:
         return self.find_socket(address, (ANY_HOST, 0)) is not None
 
-    def waiting_ports(self, protocol: int) -> set[int]:
+    def waiting_ports(self, protocol: int, *families: int) -> set[int]:
         try:
-            return self._ask(lambda kernel: netlink.waiting_ports(kernel, protocol))
+            return self._ask(lambda kernel: netlink.waiting_ports(kernel, protocol, *families))
         except OSError:
             return set()
 
@@ -123,6 +123,9 @@ class PrivateStack(Stack):
         special = socket.socket(family, kind, protocol, made)
         special.setblocking(False)
         return special
+
+    def table(self, name: str) -> str:
+        return self._namespaces.read_table(self.number, name)
 
     def _ask(self, question: Callable[[socket.socket], _Answer]) -> _Answer:
         return question(self._kernel)

@@ -76,6 +76,7 @@ class Process:
                 start_new_session=True,
             )
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
+        clock.has_untraced_commands |= not tracing
         if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines)
         self.probe = IdleProbe(self._reaper.pid)

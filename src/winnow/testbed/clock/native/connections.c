@@ -48,6 +48,18 @@ bool has_private_networks;        /* then no IP connection can lead outside */
 int64_t closed_listeners;
 int64_t opened_listeners; /* a new one ends Winnow's wait, so that the switches call it at once */
 
+/* Its listener may be in another process's network. channels/uncarried.py looks into that. */
+bool has_refused_abstract_call;
+
+bool names_an_abstract_socket(struct thread *thread, registers *call)
+{
+    struct sockaddr address;
+    size_t size = sizeof address.sa_family + 1;
+    return has_private_networks && (socklen_t)*argument(call, 2) >= size &&
+           read_memory(thread, *argument(call, 1), &address, size) &&
+           address.sa_family == AF_UNIX && !address.sa_data[0];
+}
+
 static ino_t inode_of(int copy)
 {
     struct stat details;

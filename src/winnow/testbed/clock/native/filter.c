@@ -84,7 +84,6 @@ static void stop_for_other_times(void)
     stop_if(SYS_sendto, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
     stop_if(SYS_sendmsg, (struct test){LOW_HALF(2), MSG_MORE, IS_NOT, 0}, any);
     stop_if(SYS_sendmmsg, (struct test){LOW_HALF(3), MSG_MORE, IS_NOT, 0}, any);
-    stop_if(SYS_bind, any, any);
 }
 
 /* The calls after which another process may wake a thread that seems to be parked (see sleep.c).
@@ -117,7 +116,7 @@ static void write_program(void)
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
         SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
         SYS_listen,          SYS_seccomp,      SYS_adjtimex,       SYS_clock_adjtime,
-        SYS_exit_group,
+        SYS_exit_group,      SYS_bind,         SYS_connect,        SYS_timer_getoverrun,
     };
     /* The calls of a 32-bit program have other numbers. */
     uint32_t architecture = offsetof(struct seccomp_data, arch);

@@ -104,13 +104,30 @@ static char *find_start(char *line, long *ticks)
     return stat_field(line, START_FIELD);
 }
 
+/* The descriptors that were opened since the latest skip, and are right only until the next. */
+static struct reader {
+    char link[64], name[BORROWED_STACK_BYTES];
+    pid_t process;
+} *readers;
+static size_t reader_count;
+
+static bool note_reader(const struct opened *file)
+{
+    readers = realloc(readers, (reader_count + 1) * sizeof *readers);
+    struct reader *reader = &readers[reader_count++];
+    *reader = (struct reader){.process = file->thread->process};
+    strcpy(reader->link, file->link);
+    memccpy(reader->name, *file->stand_in ? file->stand_in : file->name, 0, sizeof reader->name - 1);
+    return true;
+}
+
 /* The start of a process or thread is too early only if it began after some time was skipped. */
 static bool show_start(struct opened *file)
 {
     *strrchr(file->name, '/') = 0;
     struct thread *named = find_thread(atoi(strrchr(file->name, '/') + 1));
     long ticks = named ? named->lead_at_start_ns / TICK_NS : 0;
-    return !ticks || copy_with(file, ticks, find_start);
+    return !ticks || (copy_with(file, ticks, find_start) && note_reader(file));
 }
 
 static char *find_idle_time(char *line, long *ticks)
@@ -124,24 +141,10 @@ static char *find_idle_time(char *line, long *ticks)
     return length ? line + length : NULL;
 }
 
-/* The descriptors of /proc/stat that were opened since the latest skip. */
-static struct reader {
-    char link[64], name[BORROWED_STACK_BYTES];
-    pid_t process;
-} *readers;
-static size_t reader_count;
-
-/* Each core was idle in the skipped time. The copy is right only until the next skip. */
+/* Each core was idle in the skipped time. */
 static bool show_idle_time(struct opened *file)
 {
-    if (*lead_ns && !copy_with(file, *lead_ns / TICK_NS, find_idle_time))
-        return false;
-    readers = realloc(readers, (reader_count + 1) * sizeof *readers);
-    struct reader *reader = &readers[reader_count++];
-    *reader = (struct reader){.process = file->thread->process};
-    strcpy(reader->link, file->link);
-    memccpy(reader->name, *lead_ns ? file->stand_in : file->name, 0, sizeof reader->name - 1);
-    return true;
+    return (!*lead_ns || copy_with(file, *lead_ns / TICK_NS, find_idle_time)) && note_reader(file);
 }
 
 static const char stays_behind[] = "reads a time in /proc, /sys or /dev that cannot be skipped";

@@ -47,7 +47,8 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
-    int64_t opened_listeners, closed_listeners, is_spoilt, has_helped;
+    int64_t opened_listeners, closed_listeners, is_spoilt;
+    int32_t has_helped, has_refused_abstract_call;
     int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
     char refused_name[200];
@@ -254,6 +255,7 @@ static int serve(void)
         answer.closed_listeners = closed_listeners;
         answer.is_spoilt = is_spoilt;
         answer.has_helped = has_helped;
+        answer.has_refused_abstract_call = has_refused_abstract_call;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
         snprintf(answer.refused_name, sizeof answer.refused_name, "%s", refused_name());

@@ -58,6 +58,8 @@ int64_t find_socket_waits(void)
         if (count == thread->times_run)
             continue;
         thread->times_run = count;
+        if (thread->resumes_socket_wait && thread->socket_deadline_ns != NEVER)
+            continue;
         int64_t timeout_ns = timeout_of_current_call(thread);
         thread->socket_deadline_ns = timeout_ns ? now_ns() + timeout_ns : NEVER;
         next_ns = earlier(next_ns, thread->socket_deadline_ns);
@@ -72,7 +74,8 @@ int64_t end_due_socket_waits(void)
     for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
         if (thread->socket_deadline_ns <= now) {
             thread->socket_deadline_ns = NEVER;
-            thread->is_socket_timing_out = times_run(thread) == thread->times_run;
+            thread->is_socket_timing_out =
+                thread->resumes_socket_wait || times_run(thread) == thread->times_run;
             if (thread->is_socket_timing_out)
                 ptrace(PTRACE_INTERRUPT, thread->id, 0, 0);
         }
@@ -92,4 +95,24 @@ void finish_socket_wait(struct thread *thread)
         call.rax = thread->socket_call == SYS_connect ? -EINPROGRESS : -EAGAIN;
         ptrace(PTRACE_SETREGS, thread->id, 0, &call);
     }
+}
+
+/* An ignored signal has interrupted a call, which begins anew. If that is the wait that was found,
+ * the thread has stopped only this once since. It is then followed to the call's end. */
+void resume_socket_wait(struct thread *thread, long call)
+{
+    thread->resumes_socket_wait = call == thread->socket_call && call != SYS_connect &&
+                                  thread->socket_deadline_ns != NEVER &&
+                                  times_run(thread) == thread->times_run + 1;
+}
+
+/* The thread has stopped at the start of that call, or at its end. */
+void follow_resumed_wait(struct thread *thread)
+{
+    registers call;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || (long)call.rax == -ENOSYS)
+        return;
+    thread->resumes_socket_wait = false;
+    if ((long)call.rax == -EINTR)
+        thread->times_run = times_run(thread);
 }

@@ -162,8 +162,14 @@ static void begin_call(struct thread *thread)
     case SYS_mq_notify:
         may_wake_unseen |= !thread->is_reaper; /* which asks only for a kill at its own end */
         break;
-    case SYS_socket:
+    case SYS_connect:
+        thread->has_result_to_see = names_an_abstract_socket(thread, &call);
+        break;
     case SYS_bind:
+        has_helped |= names_an_abstract_socket(thread, &call);
+        thread->has_result_to_see = may_skip;
+        break;
+    case SYS_socket:
     case SYS_listen:
     case SYS_times:
     case SYS_adjtimex:
@@ -192,6 +198,10 @@ static void see_result(struct thread *thread)
     thread->has_result_to_see = false;
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
+    if (call.orig_rax == SYS_connect) {
+        has_refused_abstract_call |= (long)call.rax == -ECONNREFUSED;
+        return;
+    }
     if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
         note_refused_bind(thread, &call);
     if ((long)call.rax == -EXDEV && find_naming_call(&call)) {
@@ -218,6 +228,8 @@ static void finish_call(struct thread *thread)
 {
     if (thread->hand_over_step)
         continue_hand_over(thread);
+    else if (thread->resumes_socket_wait)
+        follow_resumed_wait(thread);
     else if (!thread->has_result_to_see)
         finish_wait(thread);
     else
@@ -275,10 +287,12 @@ static void serve_stop(pid_t id, int signal, int event)
         signal = 0;
     else if (!event && signal == SIGXFSZ && answer_refused_write(thread))
         signal = 0;
-    else if (!event)
+    else if (!event) {
+        tell_of_overruns(thread, signal);
         hide_ignored_signal(thread, signal);
+    }
     bool is_in_a_call = thread->wait == WAITING || thread->hand_over_step ||
-                        thread->has_result_to_see || thread->swap.call;
+                        thread->has_result_to_see || thread->swap.call || thread->resumes_socket_wait;
     int passed_on = event || is_at_a_call ? 0 : signal;
     ptrace(is_in_a_call ? PTRACE_SYSCALL : PTRACE_CONT, id, 0, passed_on);
 }

@@ -131,6 +131,7 @@ struct thread {
     long socket_call;
     int64_t socket_deadline_ns, times_run;
     bool is_socket_timing_out;
+    bool resumes_socket_wait; /* after an ignored signal, so its deadline stays */
 
     bool has_result_to_see; /* it is in a call that is no wait, and whose result matters */
 
@@ -150,7 +151,7 @@ struct thread {
 
 /* main.c: what the run is traced for, beside the paces of its clocks. */
 extern bool may_skip, notes_files;
-extern bool has_helped; /* with lines or a rename, so the run would go otherwise if not traced */
+extern bool has_helped; /* as with a rename, so the run would end otherwise if not traced */
 
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
@@ -239,6 +240,7 @@ void move_waits(int pace, double factor);
 /* timers.c */
 bool answer_timer_call(struct thread *thread, registers *call, long *result);
 int64_t ring_due_timers(int64_t now, int64_t just_skipped_ns);
+void tell_of_overruns(struct thread *thread, int signal);
 void move_timers(int pace, double factor);
 void forget_timers(pid_t process, bool keeps_alarm);
 
@@ -285,6 +287,8 @@ bool finish_open(struct thread *thread, registers *call);
 extern bool is_winnows_port[1 << 16];
 extern bool has_private_networks;
 extern int64_t closed_listeners, opened_listeners;
+extern bool has_refused_abstract_call;
+bool names_an_abstract_socket(struct thread *thread, registers *call);
 void note_socket(pid_t process, int pace, int descriptor);
 void note_timed_socket(pid_t process, int descriptor);
 bool does_a_socket_need_real_time(void);
@@ -301,6 +305,8 @@ void note_refused_bind(struct thread *thread, registers *call);
 extern bool has_socket_timeouts;
 int64_t find_socket_waits(void);
 int64_t end_due_socket_waits(void);
+void resume_socket_wait(struct thread *thread, long call);
+void follow_resumed_wait(struct thread *thread);
 void finish_socket_wait(struct thread *thread);
 
 /* A length of time multiplied by the factor. One of several years is as good as endless. */

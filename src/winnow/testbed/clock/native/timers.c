@@ -13,6 +13,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <sys/ptrace.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
 
@@ -32,6 +33,7 @@ struct timer {
     void *value;
     int pace; /* that of its process, or 0 if it was set to a time of day */
     bool may_be_pending; /* its signal was sent, and has not been seen to be taken */
+    int64_t overruns;    /* the periods that have ended since then */
 };
 
 static struct timer *timers;
@@ -117,6 +119,7 @@ static bool set(struct thread *thread, struct timer *timer, bool is_absolute, lo
     bool is_understood = interval_ns >= 0 && first_ns >= 0 && report(thread, timer, old, unit);
     timer->deadline_ns = NEVER;
     timer->may_be_pending = false;
+    timer->overruns = 0;
     timer->pace = is_absolute && !follows_pace(timer->clock) ? 0 : thread->pace;
     timer->interval_ns = is_understood ? shared_length_ns(timer->pace, interval_ns) : 0;
     if (is_understood && first_ns && is_absolute)
@@ -183,6 +186,10 @@ bool answer_timer_call(struct thread *thread, registers *call, long *result)
     case SYS_timer_gettime:
         timer = find(thread->process, POSIX, first);
         return timer->deadline_ns != NEVER && report(thread, timer, second, TIMESPEC);
+    case SYS_timer_getoverrun:
+        timer = find(thread->process, POSIX, first);
+        *result = earlier(timer->overruns, INT_MAX);
+        return timer->deadline_ns != NEVER;
     case SYS_timer_delete:
         timer = find(thread->process, POSIX, first);
         *timer = timers[--timer_count];
@@ -208,14 +215,20 @@ static bool is_pending(const struct timer *timer)
 }
 
 /* The kernel queues one signal at most for each timer, however many periods go by. */
-static void send_signal(struct timer *timer)
+static void send_signal(struct timer *timer, int64_t missed_periods)
 {
-    if (timer->kind == POSIX && (!timer->signal || is_pending(timer)))
+    if (timer->kind == POSIX && !timer->signal)
         return;
+    if (timer->kind == POSIX && is_pending(timer)) {
+        timer->overruns += 1 + missed_periods;
+        return;
+    }
+    timer->overruns = missed_periods;
     timer->may_be_pending = may_have_signalled = true;
     /* The C library's thread for timers heeds only signals with this code. */
     siginfo_t details = {.si_signo = timer->signal, .si_code = SI_TIMER};
     details.si_timerid = timer->id;
+    details.si_overrun = earlier(missed_periods, INT_MAX);
     details.si_ptr = timer->value;
     if (timer->kind == ALARM)
         kill(timer->process, SIGALRM);
@@ -223,6 +236,20 @@ static void send_signal(struct timer *timer)
         syscall(SYS_rt_tgsigqueueinfo, timer->process, timer->thread, timer->signal, &details);
     else
         syscall(SYS_rt_sigqueueinfo, timer->process, timer->signal, &details);
+}
+
+/* The thread has stopped on its way to a signal's handler. */
+void tell_of_overruns(struct thread *thread, int signal)
+{
+    siginfo_t details;
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
+        if (timer->process == thread->process && timer->signal == signal && timer->overruns &&
+            !ptrace(PTRACE_GETSIGINFO, thread->id, 0, &details) && details.si_code == SI_TIMER &&
+            details.si_timerid == timer->id) {
+            details.si_overrun = earlier(timer->overruns, INT_MAX);
+            ptrace(PTRACE_SETSIGINFO, thread->id, 0, &details);
+        }
+    }
 }
 
 /* False if the descriptor is no timerfd, or is not running. */
@@ -315,9 +342,9 @@ int64_t ring_due_timers(int64_t now, int64_t just_skipped_ns)
     has_lost_a_descriptor = false;
     for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
         if (timer->deadline_ns <= now) {
-            if (timer->kind != DESCRIPTOR)
-                send_signal(timer);
             int64_t interval_ns = timer->interval_ns, late_ns = now - timer->deadline_ns;
+            if (timer->kind != DESCRIPTOR)
+                send_signal(timer, interval_ns ? late_ns / interval_ns : 0);
             timer->deadline_ns = interval_ns ? now + interval_ns - late_ns % interval_ns : NEVER;
         }
         next_ns = earlier(next_ns, timer->deadline_ns);

@@ -243,6 +243,7 @@ void hide_ignored_signal(struct thread *thread, int signal)
     bool was_timed = thread->call && is_the_same_call(thread, &call);
     thread->wait = was_timed ? INTERRUPTED : NOT_WAITING;
     call.rax = was_timed ? -ERESTART_RESTARTBLOCK : -ERESTARTNOHAND;
+    resume_socket_wait(thread, call.orig_rax);
     ptrace(PTRACE_SETREGS, thread->id, 0, &call);
 }
 
