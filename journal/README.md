@@ -770,6 +770,16 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [Runs that were not traced were still misjudged](bugs/untraced-runs-were-still-misjudged.md)
+- [A daemon outlived a SIGKILL to all of Winnow](bugs/a-daemon-outlived-winnow.md)
+- [IPv6, multicast and abstract sockets were blamed on the controller](bugs/uncarried-traffic-was-blamed.md)
+- [A wipe spared an image's volume](bugs/a-wipe-spared-an-images-volume.md)
+- [An image's default pinned a seed that the target lists](bugs/an-images-default-pinned-a-listed-seed.md)
+- [A router's settings outlasted its reboot](bugs/a-routers-settings-outlasted-its-reboot.md)
+- [`hitless` stood in for `blackhole`](bugs/hitless-stood-in-for-blackhole.md)
+- [`hitless` left out waits for the disk](bugs/hitless-left-out-waits-for-the-disk.md)
+- [A cut traceback hid a thread's death](bugs/a-cut-traceback-hid-a-death.md)
+- [Resets and datagrams crossed a partition in a shared network](bugs/resets-and-datagrams-crossed-a-partition.md)
 - [A controller was blamed while its store was down](bugs/a-lost-store-was-blamed-on-its-controller.md)
 - [A first call that Winnow had refused was blamed on the caller](bugs/a-refused-first-call-was-blamed.md)
 - [A timer's overruns were lost while time was skipped](bugs/a-timers-overruns-were-lost.md)

@@ -2,21 +2,21 @@
 
 | What was admitted | End | Test or entry |
 |---|---|---|
-| An old trace runs later code by an absolute path | Mostly noticed, with no verdict. Open for an untraced recording outside a repository, or replayed in real time | [Entry](bugs/untraced-runs-were-misjudged.md), `test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files` |
+| An old trace runs later code by an absolute path | Noticed, with no verdict. Open where `ptrace` is denied, and for an earlier release's trace in real time | [Entry](bugs/untraced-runs-were-still-misjudged.md), `test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files` |
 | A restart soon ends a deadlock, and the run passes | Fixed: no verdict. A kill in the same group of inputs stays a limit | [Entry](bugs/a-restart-during-a-fault-hid-a-deadlock.md) |
-| A line that is never flushed is missed | Fixed, but for an untraced static program with another C library than glibc | [Entry](bugs/untraced-runs-were-misjudged.md) |
-| A thread's death passes if it is not logged, or its traceback is cut | Fixed for a death with no traceback. The rest is a [limit](../docs/limits.md#a-thread-that-dies-unannounced) | [Entry](bugs/a-death-with-no-traceback-passed.md) |
+| A line that is never flushed is missed | Fixed for glibc and musl | [Entry](bugs/untraced-runs-were-still-misjudged.md) |
+| A thread's death passes if it is not logged, or its traceback is cut | Fixed: a violation with no traceback, and no verdict with a cut one. A death that nothing logs is a [limit](../docs/limits.md#a-thread-that-dies-unannounced) | [Entry](bugs/a-cut-traceback-hid-a-death.md) |
 | A line that is written over its like counts once | Fixed: no verdict if that line matters | [Entry](bugs/a-line-over-its-like-passed.md) |
 | `hitless` excuses outages on parallel links | Fixed | `test_the_failure_of_a_parallel_link_excuses_no_outage_on_the_other` |
 | OVN's `recompute` check takes a missing answer for a pass | It asks again for 40 s, and then gives no verdict. Whether that caused the one miss is not known | `test_the_check_of_a_recompute_does_not_pass_without_an_answer` |
-| A rename in the build fails with `EXDEV` | Fixed in a traced run. An untraced one has no verdict if the error is logged, and is open otherwise | `test_a_controller_can_rename_in_its_build_in_an_untraced_run` |
+| A rename in the build fails with `EXDEV` | Fixed in a traced run. An untraced one has no verdict. Open for a static program that does not log the error | [Entry](bugs/untraced-runs-were-still-misjudged.md), `test_a_controller_can_rename_in_its_build_in_an_untraced_run` |
 | Routers with TCP passwords, VRFs or policy rules are blamed | Fixed: no verdict, by name | `test_sessions_with_a_password_are_refused_by_name_and_not_blamed`, `test_forwarding_that_the_main_table_does_not_show_gives_no_verdict` |
 | A restarted replica that is still loading is blamed | Fixed: no verdict | [Entry](bugs/a-loading-replica-was-blamed.md) |
-| A violation counts after a guess at a connection's end | Fixed: no verdict | [Entry](bugs/a-guess-at-a-dead-connection-was-blamed.md) |
+| A violation counts after a guess at a connection's end | Fixed: no verdict for the rest of the run, since a process may have stored what followed from the guess | [Entry](bugs/a-guess-at-a-dead-connection-was-blamed.md) |
 | A controller with no `needs` is blamed while its store is down | Fixed for lasting violations of built-in invariants: no verdict | [Entry](bugs/a-lost-store-was-blamed-on-its-controller.md) |
 | The default faults failed Plover and an OVSDB cluster, and shipped targets switch faults off | Plover and Heron were wrong, are fixed, and take `clock-jump` again. OVSDB's loss of its leader after `disk-full` is still not minimized, for lack of time, and OVN keeps that fault off | [Entry](faults-of-real-switches-and-machines.md) |
-| Skipped time shows in a few places unnoticed | Open after one attempt | [Entry](bugs/a-timers-overruns-were-lost.md) |
-| The first call to a late port is refused. No IPv6, multicast or abstract socket passes. A router's connection is reset after a flap | The first gives no verdict. The second is open, for lack of time. The third is unchanged, and is what `link-down` is documented to do | [Entry](bugs/a-refused-first-call-was-blamed.md), `test_a_process_is_not_blamed_for_a_call_to_an_abstract_socket_of_its_machine` |
+| Skipped time shows in a few places unnoticed | Fixed for overruns, sockets' timeouts and `/proc`. Open for questions to outside programs, and for files' ages before Linux 6.13 | [Entry](bugs/a-timers-overruns-were-lost.md) |
+| The first call to a late port is refused. No IPv6, multicast or abstract socket passes. A router's connection is reset after a flap | The first two give no verdict, by name. The third is unchanged, and is what `link-down` is documented to do | [First](bugs/a-refused-first-call-was-blamed.md), [second](bugs/uncarried-traffic-was-blamed.md) |
 | The correct Gannet and Heron each failed once unexplained | Gannet's trace shows ZooKeeper's own back-off, and a leader 61 s after the last input with a `grace` of 60 s. Heron's trace was not kept | [Entry](skipping-idle-time.md) |
 | 64 machines with fixed ports run out of descriptors | Their sockets still grow with the square of the machines. The run is lost, and says why | `test_too_few_descriptors_lose_the_run_and_say_so` |
 
