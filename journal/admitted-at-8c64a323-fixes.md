@@ -17,7 +17,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 
 | What | End |
 |---|---|
-| A recorded invariant sees a dump that it has just asked for | The new rule is safer: there is no verdict until the judge's files are listed. Under the old one, [a new build could replace the judge's limits](bugs/prepare-passed-on-a-laxer-file.md) |
+| A recorded invariant sees a dump that it has just asked for | The new rule is safer: there is no verdict until the judge's files are listed. Under the old one, [a laxer file of the new build could pass](bugs/a-recorded-invariant-missed-a-fresh-dump.md) |
 | Open bugs were renamed as limits | Those for which "cannot tell" is available are fixed, or are among the known issues again |
 | The record of broken promises had been cut short | The README lists the open bugs, and the list of promises refers to it |
 
@@ -27,4 +27,4 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 |---|---|
 | Five expected failures on moved, reworded and hidden bugs were turned round | The one on a broken command holds again. The others asked for two answers to one observation, so they are not put back. Their successors assert that likeness, and would fail if it ended |
 | The tests of a fresh dump, and of a renamed `ready`, were given more settings | Not put back. Without those settings the check is inconclusive, which is tested for the dump |
-| Another controller under the same name is refused | Not put back. That rule went by source files, and so refused a true fix that renames them. A verdict is of the build that ran, and a target of another `project` is refused |
+| Another controller under the same name is refused | Not put back. That rule [guessed from shared lines](declared-projects.md), and forgot some renamed controllers' bugs. A verdict is of the build that ran, and a target of another `project` is refused |
