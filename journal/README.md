@@ -205,9 +205,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - ["No input can go" was said of an early result](bugs/an-early-result-was-called-minimal.md)
 - ["Older failures" never ended](bugs/older-failures-never-ended.md)
 - [A build whose client was broken passed as fixed](bugs/a-broken-client-fixed-a-bug.md)
+- [A campaign passed though the farm had its failing trace](bugs/a-campaign-passed-beside-its-own-failure.md)
 - [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A long result was certified by replays that ran past another violation](bugs/a-long-result-ran-past-another-violation.md)
+- [A night's verdict that returned was taken for a copy](bugs/a-verdict-that-returned-was-taken-for-a-copy.md)
 - [A recorded word was taken for random because another bug's was](bugs/a-fixed-word-was-taken-for-random.md)
 - [A replay did not keep an order that its scenario had forced](bugs/a-replay-dropped-a-written-ordering.md)
 - [A replay left out the time before the first input](bugs/a-replay-dropped-the-first-wait.md)

@@ -190,6 +190,7 @@ class Night(Struct, frozen=True, kw_only=True):
     awaits_sorting: bool = False  # a late failure is being searched, and it is then judged anew
     judged_failures: int = 0  # how many failing traces it had when it got its verdict
     announced: str = ""  # the name of the verdict that the webhook has accepted
+    posted: tuple[str, ...] = ()  # the names of all that it may have been sent, in their order
     # Those below are of a night that is limited only by time, and so has a log of its own.
     turns: tuple[str, ...] = ()  # the topologies of the next shifts, round and round
     is_futile: bool = False  # no run gets as far as its first input
@@ -398,19 +399,25 @@ class Job(Struct, frozen=True, kw_only=True):
         state: State = "duplicate" if like else "not-certified"
         return replace(self, state=state, reason=reason, duplicate_of=like, ended_unix_s=now_unix_s)
 
-    def with_late_failure(self, found: "Job") -> "Job":
-        """The record of this ended campaign, once a worker that was cut off has handed in the
-        failure `found` after all. A night looks after the late failures of its own jobs.
+    def with_failure(self, found: "Job") -> "Job":
+        """The record of this campaign, once a worker has handed in the failure `found`. An open one
+        only notes it, so that no ending can overlook it. A night looks after its own jobs.
         """
-        if self.campaign is None or self.part_of or self.found_job:
+        has_failed = self.found_job and self.verdict and self.verdict.name == "failed"
+        if self.campaign is None or self.part_of or has_failed:
             return self
+        if self.found_job and found.freeze:
+            return self
+        if self.is_open:
+            return replace(self, found_job=found.job)
+        reason = Reason.UNCONFIRMED if found.freeze else Reason.VIOLATION
         return replace(
             self,
             reason=f"{found.invariant} was violated in a run whose worker came back after the end",
             trace=found.trace,
             invariant=found.invariant,
             found_job=found.job,
-            verdict=JobVerdict.of(verdict_of(Reason.VIOLATION)),
+            verdict=JobVerdict.of(verdict_of(reason)),
         )
 
     def standing(self) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,9 @@ from tests.farm.simulation.test_night_accounts import _start as _start_night
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.test_sick_campaigns import _ended, _start
 from tests.farm.simulation.world import World
+from winnow.farm.coordinator.job_runs.base import JobProgress
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.coordinator.tenure import Tenure
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
 from winnow.farm.worker.node import Permit
@@ -143,3 +146,28 @@ def test_a_true_bug_that_showed_once_across_a_pause_and_never_replays_fails_its_
 
     _fail_in_doubt(world, monkeypatch, 1, 0.3, "clean")
     world.run(story())
+
+
+@pytest.mark.parametrize(("frozen_s", "verdict"), [(0, "failed"), (0.3, "unjudged")])
+def test_a_trace_that_arrives_while_a_clean_ending_is_on_its_way_keeps_it_from_passing(
+    world: World, monkeypatch: pytest.MonkeyPatch, frozen_s: float, verdict: str
+) -> None:
+    trace, show = parse_trace(standin_trace(PLANTED, "look", "run")), Tenure._show
+    trouble = Trouble(Reason.FROZEN, "a stall") if frozen_s else None
+    summary = replace(trace.summary, trouble=trouble, frozen_s=frozen_s)
+    late = [encode_trace(replace(trace, summary=summary))]
+
+    async def show_after_a_finding(self: Tenure, progress: JobProgress, *rest: Any) -> None:
+        if progress.state == "done" and late:
+            data = late.pop()
+            blob = await world.ask(lambda each: each.storage.blobs.put(data))
+            await world.ask(lambda each: each.frontend.take_finding(self._job.job, blob))
+        await show(self, progress, *rest)
+
+    async def story() -> Job:
+        await world.start(coordinators=1, workers=3)
+        return (await _ended(world, await _start(world, range(1))))[0]
+
+    monkeypatch.setattr(Tenure, "_show", show_after_a_finding)
+    ended = world.run(story())
+    assert ended.found_job and ended.verdict and ended.verdict.name == verdict

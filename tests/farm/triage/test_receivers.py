@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -129,3 +130,22 @@ async def test_a_receiver_that_asks_for_nights_is_told_each_verdict_once() -> No
     with _receiver(heard) as url:
         await _announce_until(url, has_told_of_it, night)
     assert heard.count("night-unjudged") == 1
+
+
+async def test_a_verdict_that_returns_is_told_under_a_new_key() -> None:
+    names, heard = ["passed", "unjudged", "passed"], list[str]()
+    night = replace(JOB, verdict=JobVerdict("passed", 0), ended_unix_s=time.time())
+    changes: list[asyncio.Task[Job]] = []
+
+    def has_told_of_each(coordinator: Coordinator) -> bool:
+        keys = [key for key in heard if key.startswith("night-")]
+        if len(changes) < len(keys) < len(names):
+            verdict = JobVerdict(names[len(keys)], 0)
+            change = coordinator.catalog.update(night.job, partial(replace, verdict=verdict))
+            changes.append(asyncio.create_task(change))
+        return len(keys) >= len(names)
+
+    with _receiver(heard) as url:
+        await _announce_until(url, has_told_of_each, night)
+    keys = dict.fromkeys(key for key in heard if key.startswith("night-"))
+    assert [key.split("-")[1] for key in keys] == names

@@ -286,6 +286,9 @@ class Tenure:
             if not self._is_ours(job):
                 return job
             job = advance(job, progress, worker_s, self._ledger.unix_s())
+            found = self._catalog.get(job.found_job) if job.found_job else None
+            if found and not (job.is_open or job.invariant):  # it came after the end was decided
+                job = replace(job, found_job=None).with_failure(found)
             return replace(job, owner=None) if is_over else job
 
         job_id = self._job.job

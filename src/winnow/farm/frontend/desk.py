@@ -189,8 +189,9 @@ class Frontend:
         await self._register(data, cover, trace, job.submitted_by, job.team)
         with _partly_done():
             await self._catalog.create(job)
-            if run and not run.is_open:
-                await self._catalog.update(campaign, lambda ended: ended.with_late_failure(job))
+            if run and run.campaign and not run.part_of:
+                await self._catalog.refresh()  # whoever sees the note must see that job too
+                await self._catalog.update(campaign, lambda latest: latest.with_failure(job))
         return Receipt(trace, job.job)
 
     async def take_unpacked(self, night_id: str, data: bytes, change: Callable[[Job], Job]) -> None:

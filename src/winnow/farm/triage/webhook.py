@@ -17,12 +17,11 @@ from http.cookiejar import DefaultCookiePolicy
 
 import httpx
 import msgspec
-from msgspec.structs import replace
 
 from winnow.farm.config import Webhook
 from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job, JobVerdict
+from winnow.farm.jobs import Job
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.triage.records import Bug, News
 
@@ -102,9 +101,9 @@ async def _announce_nights(
 ) -> bool:
     """Posts each recent night's verdict, and again if it changes. False if any was refused."""
 
-    def as_announced(verdict: JobVerdict, job: Job) -> Job:
-        assert job.night is not None
-        return replace(job, night=replace(job.night, announced=verdict.name))
+    def noted(before: tuple[str, ...], posted: tuple[str, ...], announced: str, job: Job) -> Job:
+        is_as_read = job.night and job.night.posted == before
+        return job.with_night(posted=posted, announced=announced) if is_as_read else job
 
     if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
         return True
@@ -116,11 +115,18 @@ async def _announce_nights(
         is_ours = home_of(job.job, coordinator.present()) == coordinator.session
         if not is_ours or (job.ended_unix_s or 0) < since_unix_s:
             continue
+        posted = job.night.posted
+        if posted[-1:] != (verdict.name,):  # a verdict may return, and is then no copy of itself
+            before, posted = posted, (*posted, verdict.name)
+            job = await coordinator.catalog.update(job.job, partial(noted, before, posted, ""))
+            if job.night is None or job.night.posted != posted:
+                continue
+        key = f"{job.job}-{verdict.name}" + (f"-{len(posted)}" if len(posted) > 1 else "")
         text = f"Night of {job.target}, build {job.build}. {verdict.headline}"
         url = f"{address}/jobs/{job.job}"
         told = {"event": "night", "url": url, "job": job.job, "verdict": verdict}
-        if await _send(http, webhook, f"{job.job}-{verdict.name}", text, told):
-            await coordinator.catalog.update(job.job, partial(as_announced, verdict))
+        if await _send(http, webhook, key, text, told):
+            await coordinator.catalog.update(job.job, partial(noted, posted, posted, verdict.name))
         else:
             went_well = False
     return went_well
