@@ -208,7 +208,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A campaign passed though the farm had its failing trace](bugs/a-campaign-passed-beside-its-own-failure.md)
 - [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
+- [A later timer passed for a fix of a result that repeats](bugs/a-later-timer-passed-in-too-few-rounds.md)
 - [A long result was certified by replays that ran past another violation](bugs/a-long-result-ran-past-another-violation.md)
+- [A longer ending outlasted the entries of a true fix](bugs/a-longer-ending-outlasted-a-true-fixs-entries.md)
 - [A night's verdict that returned was taken for a copy](bugs/a-verdict-that-returned-was-taken-for-a-copy.md)
 - [A recorded word was taken for random because another bug's was](bugs/a-fixed-word-was-taken-for-random.md)
 - [A replay did not keep an order that its scenario had forced](bugs/a-replay-dropped-a-written-ordering.md)
@@ -218,6 +220,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A result's only input was called needed though the bug needed only time](bugs/an-only-input-was-called-needed.md)
 - [A resumed search threw its only hit away](bugs/a-resumed-search-threw-its-only-hit-away.md)
 - [A run had a verdict though the switch could not do as it was told](bugs/unsupported-commands-left-a-verdict.md)
+- [A scenario with an upgrade passed though nothing was upgraded](bugs/an-upgrade-with-no-old-build-passed.md)
 - [A search left out the end of a one-way partition](bugs/a-search-left-out-a-needed-recovery.md)
 - [A search put in a fault that the target rules out](bugs/a-search-put-in-a-fault-that-was-ruled-out.md)
 - [A stale form acted on a bug that its page had never shown](bugs/a-stale-form-acted-on-an-unseen-bug.md)
@@ -225,6 +228,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An error that had moved into a timer's thread was called fixed](bugs/an-error-in-another-guise-was-fixed.md)
 - [An export aimed at another replica than its result](bugs/an-export-aimed-at-another-backup.md)
 - [An image or a template changed what judged its build](bugs/a-build-changed-its-own-judge.md)
+- [An original with an upgrade in it blamed a true fix](bugs/an-original-with-an-upgrade-blamed-a-true-fix.md)
 - [Careless commands were carried out that Open vSwitch refuses](bugs/careless-commands-were-carried-out.md)
 - [Disagreements on different things were one violation](bugs/disagreements-on-different-things-were-one.md)
 - [One machine could blame a correct build](bugs/one-machine-blamed-a-build.md)
@@ -530,6 +534,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [With `--upgrade-from`, a build was blamed or passed without being run](bugs/a-build-was-judged-without-being-run.md)
 - [`--jobs 1` ran several replays at a time](bugs/jobs-was-exceeded-by-sleeping-replays.md)
 - [`--max-replays` was exceeded threefold if a crash had a random word](bugs/repeated-runs-passed-the-budget.md)
+- [`bisect` blamed a merge of several branches](bugs/bisect-blamed-a-merge-of-several-branches.md)
 - [`bisect` blamed the commit that moved the target file](bugs/bisect-blamed-the-move-of-a-target-file.md)
 - [`bisect` dated a bug by a like crash that came much later](bugs/bisect-dated-a-bug-by-a-late-crash.md)
 - [`bisect` hung or crashed on ordinary repositories](bugs/bisect-waited-for-a-builds-daemon.md)
@@ -792,3 +797,4 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Stores that could not make a file were called whole](bugs/whole-though-no-file-could-be-made.md)
 - [Each node placed blobs by the zones in its own file](bugs/zones-did-not-travel.md)
 - [A result that repeats can take very long to certify](bugs/a-result-that-repeats-can-take-very-long-to-certify.md)
+- [pytest tested another target under `--rootdir`](bugs/pytest-tested-another-target-under-rootdir.md)

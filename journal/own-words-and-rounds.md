@@ -131,4 +131,4 @@ Those inputs can also set off *another* bug with the same violation. At first th
 So in a search, a violation that comes while a round is undone is now a finding, and no hit.
 
 The check of a fix plays all the rounds of a result, and watches out `grace` after each. That is slow. But with only the last round watched, a build that merely delays the harm would pass as often as one round misses.
-The result's neighbours, of which there are some seventy, get only as many rounds as the slowest hit of its certificate took. The stated confidence never rested on them.
+The result's neighbours, of which there are some seventy, get only as many rounds as the slowest hit of its certificate took. The stated confidence never rested on them. That [let a later timer pass](bugs/a-later-timer-passed-in-too-few-rounds.md), so it now holds only for the many delays.

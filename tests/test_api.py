@@ -86,6 +86,19 @@ def test_pytest_fails_a_scenario_in_which_no_input_was_ever_judged(tmp_path: Pat
     assert "1 failed, 1 passed" in told and "FAILED blind" in told, told
 
 
+def test_pytest_finds_the_target_from_its_settings_file_whatever_the_rootdir(
+    tmp_path: Path,
+) -> None:
+    (suite := tmp_path / "suite").mkdir()
+    build(tmp_path / "build", "pass")
+    build(suite / "build", "crash()")
+    (suite / "pytest.ini").write_text("[pytest]\nwinnow_target = build\nwinnow_topology = ring:4")
+    (suite / "down.scenario.jsonl").write_text(json.dumps(DOWN))
+    command = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "suite", "--rootdir=."]
+    told = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert "1 failed" in told and "no such port" in told, told
+
+
 def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:
     def outcome(*options: str) -> str:
         command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *options]

@@ -178,15 +178,19 @@ class ScenarioTest(_WinnowTest):
             return own
         if not shared:
             pytest.fail(f"set winnow_topology, or put the network in {own}", pytrace=False)
-        in_a_file = self.config.rootpath / shared
+        in_a_file = _folder_of_settings(self.config) / shared
         return in_a_file if in_a_file.is_file() else shared
+
+
+def _folder_of_settings(config: pytest.Config) -> Path:
+    return config.inipath.parent if config.inipath else config.rootpath
 
 
 def _target_path(config: pytest.Config) -> Path | None:
     if given := config.getoption("--winnow-target"):
         return config.invocation_params.dir / str(given)
     named: str = config.getini("winnow_target")
-    return config.rootpath / named if named else None
+    return _folder_of_settings(config) / named if named else None
 
 
 def _target(config: pytest.Config) -> "Target":

@@ -52,6 +52,17 @@ def test_a_good_tag_on_a_release_branch_blames_no_innocent_commit(trace: Path) -
     assert first_bad(trace) is None
 
 
+def test_the_commit_is_found_in_any_branch_of_a_merge_of_several(trace: Path) -> None:
+    git("tag", "v1", commit("first", "pass"))
+    git("switch", "--create", "notes")
+    commit("only-adds-an-empty-file")
+    git("switch", "--create", "feature", "main")
+    culprit = commit("culprit", "crash()")
+    git("switch", "main")
+    git("merge", "--no-ff", "--no-edit", "notes", "feature")
+    assert first_bad(trace) == culprit
+
+
 def test_a_merge_that_undoes_a_fix_blames_no_innocent_commit_of_its_branch(trace: Path) -> None:
     commit("first", "crash()")
     git("branch", "feature")

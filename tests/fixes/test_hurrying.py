@@ -14,7 +14,7 @@ from tests.fixes.test_moved import Timed
 from tests.testbed.toys import toy
 from winnow import api
 from winnow.fixes.checking import Assurance, BugCheck
-from winnow.fixes.clearing import Pace, check_build, plan_to_vary
+from winnow.fixes.clearing import Pace, check_build
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
@@ -82,7 +82,7 @@ def test_a_hurried_check_of_a_flaky_bug_mostly_takes_two_rounds() -> None:
 
 
 def test_the_longest_ending_is_cut_short_where_idle_time_is_dear(flap: FailingTrace) -> None:
-    neighbours = neighbours_of(plan_to_vary(flap.decoded), ending_real_s=0.5)
+    neighbours = neighbours_of(Replayer(flap.decoded).whole_plan(), ending_real_s=0.5)
     (plan,) = (each.plan for each in neighbours.values() if each.kind == "longer-ending")
     varied = replace(flap.decoded, attachments={PLAN: msgpack.encode(plan)})
     correct = toy(grace_s=0.3, MODE="window", WINDOW="98 99")

@@ -17,11 +17,12 @@ from tests.fixes.scripted import DOWN, UP, assert_not_fixed, build, record
 from tests.testbed.toys import toy
 from winnow import api
 from winnow.fixes.checking import Assurance
-from winnow.fixes.clearing import check_build, plan_to_vary
+from winnow.fixes.clearing import check_build
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder, VariedTrace
 from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
+from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, stored_plan
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import TargetFile
@@ -63,7 +64,7 @@ def test_background_work_that_makes_each_settle_ten_times_as_long_fixes_nothing(
     old = build(tmp_path / "old", soon, tables="quiet = 2", grace=8)
     new = build(tmp_path / "new", soon, _MOSTLY_BUSY, tables="quiet = 2", grace=8)
     trace = parse_trace(record(old, DOWN, {"do": "settle"}, UP).read_bytes(), "trace")
-    plan = neighbours_of(plan_to_vary(trace))["with its waits 0.25 times as long"].plan
+    plan = neighbours_of(Replayer(trace).whole_plan())["with its waits 0.25 times as long"].plan
     hurried = VariedTrace("hurried", replace(trace, attachments={PLAN: msgpack.encode(plan)}))
     (attempt,) = LocalReplays(1).run([ReplayOrder(hurried, load_target(new))])
     assert attempt.violation or attempt.doubted_violation

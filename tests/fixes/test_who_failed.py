@@ -10,8 +10,12 @@ from tests.cli.test_commands import as_json
 from tests.fixes.scripted import DOWN, UP, build, quickly_checked, record
 from winnow import api
 from winnow.fixes.bisecting import bisect
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import check_build
+from winnow.fixes.replaying import FailingTrace, LocalReplays
 from winnow.trace import standalone
 from winnow.trace.file import read_trace
+from winnow.trace.targets.target_file import load_target
 
 UPGRADE: dict[str, object] = {"do": "controller-upgrade", "replica": 0}
 
@@ -46,6 +50,27 @@ def test_a_replay_in_which_the_build_never_ran_does_not_blame_it(
 
 def test_a_scenario_with_no_upgrade_does_not_pass_the_new_build(tmp_path: Path) -> None:
     upgrading(build(tmp_path / "v1", "pass"), build(tmp_path / "v2", "crash()"), DOWN, status=4)
+
+
+def test_an_upgrade_with_no_old_build_does_not_pass_for_one(tmp_path: Path) -> None:
+    outcome = api.record(build(tmp_path, "pass"), "ring:4", [UPGRADE]).summary.outcome
+    assert not outcome.is_judged and "--upgrade-from" in outcome.detail
+
+
+@pytest.mark.parametrize(("react", "verdict"), [("pass", "fixed"), ("crash()", "still-there")])
+def test_an_original_in_which_a_replica_failed_before_its_own_upgrade_is_tried_on_the_build_itself(
+    tmp_path: Path, react: str, verdict: str
+) -> None:
+    """The last build has lost the crash of the short trace, and may have kept the original's."""
+    old = build(tmp_path / "v1", "if replica == 0: crash()", replicas=3)
+    new = build(tmp_path / "v2", "pass", replicas=3)
+    short = FailingTrace("result", upgrading(old, new, DOWN).read_bytes())
+    lines = UPGRADE | {"replica": 1}, {"do": "settle", "wait": 4}, DOWN
+    original = FailingTrace("original", upgrading(old, new, *lines).read_bytes())
+    late = f"if replica == 0 and time.monotonic() - sys.began > 3.5: {react}"
+    last = build(tmp_path / "v3", late, "sys.began = time.monotonic()", replicas=3)
+    report = check_build([short, original], load_target(last), LocalReplays(1), Assurance(0.5))
+    assert report.verdict == verdict, report.reason
 
 
 def test_the_shortest_fuzzing_run_upgrades_a_replica(tmp_path: Path) -> None:

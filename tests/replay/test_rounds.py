@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, RING, SETTLE, all_of, run, toy
 from winnow.fixes.checking import Assurance
-from winnow.fixes.clearing import check_build, plan_to_vary
+from winnow.fixes.clearing import check_build, rounds_that_hits_took
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, LocalReplays
 from winnow.minimize.certificate import CertificateError, assemble, audit_log, audit_whole_log
@@ -125,11 +125,16 @@ def test_a_result_that_repeats_is_replayed_for_all_its_rounds(
     audit_whole_log(encode_trace(result), toy(), clean, log.read_bytes())
 
 
-def test_the_neighbours_of_a_result_get_as_many_rounds_as_its_hits_took(
+def test_only_the_many_delays_among_a_results_neighbours_get_fewer_rounds(
     certified: tuple[Trace, Certificate],
 ) -> None:
-    neighbours = neighbours_of(plan_to_vary(certified[0])).values()
-    assert {each.plan.repeat for each in neighbours} == {3}
+    plan = Replayer(certified[0]).whole_plan()
+    neighbours = neighbours_of(plan, few_rounds=rounds_that_hits_took(certified[0])).values()
+    assert {(each.kind, each.plan.repeat) for each in neighbours} - {("one-of-many-delays", 3)} == {
+        ("paired", plan.repeat),
+        ("longer-ending", plan.repeat),
+    }
+    assert rounds_that_hits_took(certified[0]) == 3 < plan.repeat
 
 
 def test_a_build_that_fails_only_in_the_last_round_is_not_fixed(

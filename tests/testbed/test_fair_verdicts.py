@@ -26,6 +26,7 @@ from winnow.replay.driver import Replayer
 from winnow.testbed.channels import shared_wiring
 from winnow.testbed.channels.ports import UnlistedTraffic
 from winnow.testbed.errors import ControllerError
+from winnow.testbed.options import Options
 from winnow.testbed.processes import reaper
 from winnow.testbed.recorder import record
 from winnow.trace.outcome import Reason
@@ -156,6 +157,25 @@ def test_a_hard_timeout_cuts_hosts_off_though_an_idle_one_does_not(
     target = replace(target, check=replace(target.check, invariants=("hitless",)))
     lines = {"do": "port-down", "switch": 3, "port": 4}, SETTLE, {"do": "settle", "wait": 10}
     assert verdict_of(run(tmp_path, target, *lines)) == verdict
+
+
+@pytest.mark.parametrize(("is_varied", "broken"), [(False, "hitless"), (True, None)])
+def test_entries_need_not_outlast_a_stop_that_a_results_neighbour_has_made_longer(
+    is_varied: bool, broken: str | None
+) -> None:
+    expiring = "command, *((0, 5) if mac else (0, 0)),"
+    target = patched(router("takes-misses", 0.3), "command, 0, 0,", expiring)
+    target = replace(target, check=replace(target.check, invariants=("hitless",)))
+    lines = [
+        Line("port-down", switch=3, port=4),
+        Line("settle"),
+        Line("controller-stop", replica=0),
+    ]
+    lines.append(Line("settle", wait_s=10))
+    summary = record(
+        target, load_topology("ring:4"), lambda _: lines, None, Options(is_varied=is_varied)
+    )
+    assert (summary.violation and summary.violation.invariant) == broken
 
 
 def test_tcp_that_crosses_a_partition_in_a_shared_network_costs_the_verdict(

@@ -181,6 +181,11 @@ class BugCheck:
         return sum(len(self._wishes(each)) for each in self._trials)
 
     @property
+    def has_result_failed(self) -> bool:
+        """Whether the new build has shown the bug in the result itself, or in a neighbour."""
+        return any(each.hits for each in self._trials if each is self._result or each.result)
+
+    @property
     def may_need_another_judge(self) -> bool:
         """Whether the new build could not be judged, or its race not be set up, although the old
         build failed. That is how it looks if the judge no longer fits it.

@@ -24,14 +24,22 @@ from winnow.fixes.neighbourhood import (
     finer_delays,
     neighbours_of,
     with_delays,
+    with_many_delays,
 )
 from winnow.fixes.pairs import PairedReplays, hits_among
-from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite, VariedTrace
+from winnow.fixes.replaying import (
+    FailingTrace,
+    Replayable,
+    ReplayOrder,
+    ReplaySite,
+    TracesOfBug,
+    VariedTrace,
+)
 from winnow.fixes.reports import FixReport
-from winnow.fixes.upgrading import unless_of_the_old_build
+from winnow.fixes.upgrading import unless_of_the_old_build, with_needless_upgrades_undone
 from winnow.minimize.certificate import read_certificate
 from winnow.replay.driver import Replayer
-from winnow.replay.plan import PLAN, ReplayPlan
+from winnow.replay.plan import PLAN
 from winnow.trace.events import Trace
 from winnow.trace.targets.target import Target
 
@@ -70,7 +78,15 @@ def check_bugs(
     reports = {bug: check.report() for bug, check in checks.items()}
     for bug in (bug for bug in bugs if reports[bug].verdict == "still-there"):
         result, times = next(copies[bug][2]), assurance.hits_needed
-        reports[bug] = unless_of_the_old_build(reports[bug], result, build, site, times)
+        if result.cover.header.target.upgrade_from and not checks[bug].has_result_failed:
+            others = TracesOfBug(copies[bug][2])
+            undone = [with_needless_upgrades_undone(each, site, times) for each in others.found]
+            if undone != others.found:
+                others.found = undone
+                checks |= compare({bug: chain([result], others)}, build)
+                reports[bug] = checks[bug].report()
+        else:
+            reports[bug] = unless_of_the_old_build(reports[bug], result, build, site, times)
     if build.judge:
         return {bug: replace(report, judge="named") for bug, report in reports.items()}
     unfit = {}
@@ -146,18 +162,12 @@ def check_build(
     return check_bugs({"bug": traces}, build, site, assurance, pace=pace)["bug"]
 
 
-def plan_to_vary(result: Trace) -> ReplayPlan:
-    """The plan from which a result's neighbours are made.
-
-    There are dozens of those. So if the result repeats, they get only as many rounds as the slowest
-    hit of its certificate took, and at least one for each replica.
-    """
-    plan = Replayer(result).whole_plan()
-    if plan.repeat > 1 and (certificate := read_certificate(result.attachments)):
+def rounds_that_hits_took(result: Trace) -> int | None:
+    """The rounds of the slowest hit of its certificate, and at least one for each replica."""
+    if certificate := read_certificate(result.attachments):
         hits = hits_among([each.attempt for each in certificate.attempts])
-        needed = max([result.header.target.replicas, *(each.rounds for each in hits)])
-        return replace(plan, repeat=min(plan.repeat, needed))
-    return plan
+        return max([result.header.target.replicas, *(each.rounds for each in hits)])
+    return None
 
 
 def _with_neighbours(
@@ -173,7 +183,8 @@ def _with_neighbours(
     of_result = PairedReplays(result.name, result.violation, is_minimal=result.is_minimal)
     yield result, of_result
     trace = result.decoded
-    own_plan = plan_to_vary(trace)
+    own_plan = Replayer(trace).whole_plan()
+    few_rounds = rounds_that_hits_took(trace) if own_plan.repeat > 1 else None
 
     def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind, ending_s) in neighbours.items():
@@ -186,7 +197,7 @@ def _with_neighbours(
             replays.is_minimal = result.is_minimal
             yield VariedTrace(name, varied), replays
 
-    yield from copies(neighbours_of(own_plan))
+    yield from copies(neighbours_of(own_plan, few_rounds=few_rounds))
     for each in traces:
         replays = PairedReplays(
             each.name,
@@ -199,6 +210,6 @@ def _with_neighbours(
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
     for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
         yield probe, replays
-        for varied, finer in copies(with_delays(own_plan, finer_delays(), "one-of-many-delays")):
+        for varied, finer in copies(with_many_delays(own_plan, finer_delays(), few_rounds)):
             finer.unless_seen_in = replays
             yield varied, finer

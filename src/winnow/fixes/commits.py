@@ -50,13 +50,13 @@ class Repository:
         commits = _git(self._top, *words).split()
         return [*self._parents_of(commits[0])[:1], *commits] if commits else []
 
-    def merged_by(self, commit: str, good: str) -> list[str]:
-        """Lists the commits of the branch that this commit merged, behind the one where it began.
+    def merged_by(self, commit: str, good: str) -> list[list[str]]:
+        """Lists the commits of each branch that this commit merged, behind the one where it began.
 
-        It goes back no further than `good`. The list is empty if the commit is not a merge.
+        It goes back no further than `good`. There are none if the commit is not a merge.
         """
         parents = self._parents_of(commit)
-        return self.leading_to(parents[1], parents[0], good) if len(parents) == 2 else []
+        return [*filter(None, (self.leading_to(tip, parents[0], good) for tip in parents[1:]))]
 
     def came_with(self, merge: str, commit: str) -> bool:
         """Whether the merge brought this commit in, so that its first parent lacks it."""

@@ -56,12 +56,15 @@ class Neighbour(NamedTuple):
     ending_s: float = 0.0  # how much longer it waits at its end
 
 
-def neighbours_of(plan: ReplayPlan, ending_real_s: float = _ENDING_REAL_S) -> dict[str, Neighbour]:
+def neighbours_of(
+    plan: ReplayPlan, ending_real_s: float = _ENDING_REAL_S, few_rounds: int | None = None
+) -> dict[str, Neighbour]:
     """Returns variants of a minimized trace's replay plan, with other waits, orders or random
     seeds.
 
     A fix must pass them all. Each is keyed by words that describe it, such as "with its waits 4
     times as long". The longest ending is cut short after `ending_real_s` of real time.
+    `few_rounds` is for `with_many_delays`.
     """
     lines, grace_s = [cue.line for cue in plan.cues], plan.habits.grace_s
     ending_s = min(_ENDING_FACTOR * max(grace_s, *map(_wait_of, lines)), _MOST_WAITING_S)
@@ -74,7 +77,7 @@ def neighbours_of(plan: ReplayPlan, ending_real_s: float = _ENDING_REAL_S) -> di
                 neighbours[words] = Neighbour(_playing(plan, scenario))
     limited = replace(plan, ending_real_s=ending_real_s / plan.repeat)
     neighbours |= _with_ending(limited, _LONGEST_ENDING_S, "longer-ending")
-    neighbours |= with_delays(plan, _DELAYS_S, "one-of-many-delays")
+    neighbours |= with_many_delays(plan, _DELAYS_S, few_rounds)
     if plan.seeds:  # the others are drawn afresh in every replay anyway
         neighbours["with other random seeds"] = Neighbour(replace(_playing(plan, lines), seeds=()))
     return neighbours
@@ -100,6 +103,14 @@ def with_delays(
             words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
             neighbours[words] = Neighbour(_playing(plan, spread), kind)
     return neighbours
+
+
+def with_many_delays(
+    plan: ReplayPlan, delays_s: Iterable[float], few_rounds: int | None
+) -> dict[str, Neighbour]:
+    """Several of these fall in one window, so `few_rounds` do for each if the result repeats."""
+    shorter = replace(plan, repeat=min(plan.repeat, few_rounds or plan.repeat))
+    return with_delays(shorter, delays_s, "one-of-many-delays")
 
 
 def finer_delays() -> Iterator[float]:

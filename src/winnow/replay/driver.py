@@ -159,7 +159,7 @@ class Replayer:
             self._options,
             watches_out_grace=subsequence is None,
             probes=self._trace.summary.follows_probe,
-            hurries=plan.is_neighbour,
+            is_varied=plan.is_neighbour,
             orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
             # If the recorded build needs the timekeeper's help, another is judged with it too.
             notes_opened_files=is_traced

@@ -32,11 +32,10 @@ class Options(Struct, frozen=True):
     # spare the wait. A replay turns it on if the recorded crash followed a probe. See
     # journal/bugs/the-probe-before-a-fault-set-off-a-crash-that-no-search-could-find.md.
     probes: bool = False
-    # Whether a settle with a `quiet` of its own counts the time of background work as idle, so
-    # that neither such work nor a busy machine can hide a bug that needs a short settle. It is off
-    # because the next input may then meet unfinished work. The check of a fix turns it on for a
-    # result's neighbours. See journal/bugs/a-busy-machine-stretched-a-settle.md.
-    hurries: bool = False
+    # Whether the run is a result's neighbour, with other waits than were recorded. A settle with a
+    # `quiet` of its own then counts the time of background work as idle, and `hitless` excuses
+    # entries that expire while the controller is kept down.
+    is_varied: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
     # Whether the run is a verdict by itself, and so is unknown unless it had inputs, each of their

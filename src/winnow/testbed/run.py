@@ -126,6 +126,7 @@ class Run:
         self.obstacle: RunOutcome | None = None  # what first kept the run from being judged
         self._ran_only_old_build = bool(header.target.upgrade_from)
         self._applied: list[int] = []  # the numbers of the inputs
+        self._has_upgraded = False
         self._rewired_after = 0  # how many of those had gone in at the network's last change
         # For each invariant, how many inputs had been applied when it was last checked.
         self._checked_after: dict[str, int] = {}
@@ -262,6 +263,7 @@ class Run:
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         self._applied.append(number)
+        self._has_upgraded |= line.do == "controller-upgrade"
         if KINDS[line.do].rewires:
             self._rewired_after = len(self._applied)
         self._ran_only_old_build &= line.do != "controller-upgrade"
@@ -312,7 +314,7 @@ class Run:
             awaits_takeover=self._master_was_cut_off,
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
-            is_hurried=testbed.options.hurries and bool(line.quiet_s) and not is_last,
+            is_hurried=testbed.options.is_varied and bool(line.quiet_s) and not is_last,
         )
         settled = after_any_timeout(testbed, settle_once)
         if testbed.options.watches_out_grace and not self._is_sought(settled.violation):
@@ -463,6 +465,8 @@ class Run:
             lacks.append(f"the network's last change was not judged: {_ENDED_UNJUDGED}")
         if self._ran_only_old_build:
             lacks.append("the new build never ran, since no `controller-upgrade` went in")
+        if self._has_upgraded and not testbed.target.upgrade_from:
+            lacks.append("`controller-upgrade` was only a restart, for lack of `--upgrade-from`")
         if needs_input and not testbed.inputs:
             is_fuzzing = self.header.made_by == "fuzz"
             lacks.insert(0, "the run ended before its first input" if is_fuzzing else _IS_EMPTY)

@@ -28,6 +28,8 @@ app = typer.Typer()
 
 _REMEDY = "give a --build-command that builds and installs it, or `true` if nothing is built"
 
+_WORST_FIRST = ("still-there", "inconclusive", "fixed")
+
 
 @app.command(
     epilog=example(
@@ -145,7 +147,10 @@ def _bisect_commits(
     found = search(commits)
     while True:
         first = found.suspects[0] if len(found.suspects) == 1 else 0
-        merged = repository.merged_by(commits[first], repository.commit_of(good)) if first else []
+        branches = repository.merged_by(commits[first], repository.commit_of(good)) if first else []
+        if len(branches) > 1:
+            branches.sort(key=lambda each: _WORST_FIRST.index(check_commit(each[-1]).verdict))
+        merged = branches[0] if branches else []
         if not merged or merged[-1] in commits:
             return found, commits
         # The bug came from a commit of the merged branch, or else from the merge itself.

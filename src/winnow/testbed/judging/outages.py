@@ -71,7 +71,7 @@ class OutageWatch:
         self._relayed_s = self._own_cpu_s = 0.0
         self._revision_at_count = -1
         self._changed_rules: list[ReachRule] = []
-        self._revision = self._seen_changes = -1
+        self._revision = self._seen_changes = self._seen_writes = -1
         self._look_at_s, self._probe_at_s = inf, 0.0
         # The watch's own clock, which runs only while there is an outage or may be one.
         self._clock_s = self._first_change_s = self._last_change_s = 0.0
@@ -216,6 +216,15 @@ class OutageWatch:
                 self._end(flow, self._first_change_s)
                 self._paths[flow] = None
         self._look_at_s, self._seen_changes = inf, self._changes
+        self._seen_writes = self._network.changes
+
+    def _has_waited_too_long(self) -> bool:
+        """A varied replay may keep the controller down for longer than any entry need last."""
+        deployment, network = self._deployment, self._network
+        has_only_expired = (
+            self._seen_writes == network.changes and self._changes != self._seen_changes
+        )
+        return deployment.options.is_varied and has_only_expired and not deployment.has_majority()
 
     @property
     def _changes(self) -> int:
@@ -230,7 +239,7 @@ class OutageWatch:
             self._end(flow, self._first_change_s)
         elif flow not in self._paths:
             return
-        elif flow in self._excused or self._ends_where_touched(walk):
+        elif flow in self._excused or self._ends_where_touched(walk) or self._has_waited_too_long():
             del self._paths[flow]
             self._end(flow, self._first_change_s)
         else:
