@@ -104,6 +104,24 @@ def test_a_merge_mutes_no_bug_and_hides_no_ticket_unannounced(
     page.wait_for_selector("text=also ticket NET-1")
 
 
+def test_a_merge_that_was_undone_is_made_again_from_its_reloaded_confirmation(
+    page: Page, colleague: Client
+) -> None:
+    page.select_option("select", FLAP)
+    with page.expect_request(lambda request: request.method == "POST") as asking:
+        page.click("text=Merge this bug")
+    page.click("text=Merge them")
+    page.wait_for_url(f"**/bugs/{FLAP}")
+    colleague.split(FLAP, (), "key")
+    headers = {"content-type": asking.value.headers["content-type"]}
+    again = page.request.post(asking.value.url, data=asking.value.post_data, headers=headers)
+    page.route(asking.value.url, lambda route: route.fulfill(response=again), times=1)
+    page.goto(asking.value.url)
+    page.click("text=Merge them")
+    page.wait_for_url(f"**/bugs/{FLAP}")
+    assert colleague.bug(FLAP).bug.merged == (CRASH,)
+
+
 def test_a_live_page_names_the_token_whose_content_it_shows(page: Page, farm: Served) -> None:
     page.goto(f"{farm.url}/jobs")
     cookie = httpx.post(f"{farm.url}/login", data={"token": "r"}).cookies["winnow"]

@@ -9,11 +9,14 @@ from tests.browsing import browsing
 from tests.farm.frontend.api.served import served
 from tests.farm.frontend.api.test_app import TRACE
 from tests.farm.frontend.web.test_pages import PATIENCE_MS, sign_in
+from tests.farm.simulation.test_night_accounts import REQUEST
+from winnow.farm import nights
 from winnow.farm.client import Client
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.shapes import Share
 from winnow.farm.frontend.web import pages
 from winnow.farm.jobs import CAMPAIGNS
+from winnow.farm.night_report import report_on
 from winnow.farm.triage.records import ReplayRequest
 
 
@@ -36,3 +39,18 @@ def test_the_replays_with_which_a_night_begins_show_on_the_first_page() -> None:
         assert f"being replayed on {TARGET.name}" in page.inner_text(".replaying")
         client.cancel(job.job)
         expect(page.locator(".replaying")).to_have_count(0, timeout=PATIENCE_MS)
+
+
+def test_a_cancelled_nights_page_counts_the_runs_of_its_unfinished_shifts(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Only a shift that has ended is in a night's totals, but each reports its runs as it goes."""
+    monkeypatch.setattr(
+        nights, "report_on", lambda *given: replace(report_on(*given), clean_runs=3, failing_runs=4)
+    )
+    with served() as farm, browsing(farm.url) as page:
+        client = Client([farm.url], "s")
+        night = client.cancel(client.start_night(REQUEST, "key").job)
+        sign_in(page, f"{farm.url}/jobs/{night.job}")
+        assert night.night and night.night.runs == 7
+        assert "7 runs" in " ".join(page.inner_text(".tiles").split())

@@ -153,6 +153,7 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug
             changed = await triage.merge(bug, into, key, visitor.name)
         case {"action": ["ask-to-merge"], "into": [into]}:
             await farm.prove(triage.refresh())
+            key = uuid.uuid4().hex  # a reload sends the first form again, perhaps after an undoing
             return page(
                 "merge.html", visitor=visitor, bug=triage.bug(bug), into=triage.bug(into), key=key
             )
