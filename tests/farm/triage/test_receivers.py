@@ -133,14 +133,15 @@ async def test_a_receiver_that_asks_for_nights_is_told_each_verdict_once() -> No
 
 
 async def test_a_verdict_that_returns_is_told_under_a_new_key() -> None:
-    names, heard = ["passed", "unjudged", "passed"], list[str]()
-    night = replace(JOB, verdict=JobVerdict("passed", 0), ended_unix_s=time.time())
+    verdicts = [JobVerdict("passed", 0), JobVerdict("unjudged", 3), JobVerdict("passed", 0)]
+    names, heard = [each.name for each in verdicts], list[str]()
+    night = replace(JOB, verdict=verdicts[0], ended_unix_s=time.time())
     changes: list[asyncio.Task[Job]] = []
 
     def has_told_of_each(coordinator: Coordinator) -> bool:
         keys = [key for key in heard if key.startswith("night-")]
         if len(changes) < len(keys) < len(names):
-            verdict = JobVerdict(names[len(keys)], 0)
+            verdict = verdicts[len(keys)]
             change = coordinator.catalog.update(night.job, partial(replace, verdict=verdict))
             changes.append(asyncio.create_task(change))
         return len(keys) >= len(names)

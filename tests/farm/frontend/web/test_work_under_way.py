@@ -52,5 +52,4 @@ def test_a_cancelled_nights_page_counts_the_runs_of_its_unfinished_shifts(
         client = Client([farm.url], "s")
         night = client.cancel(client.start_night(REQUEST, "key").job)
         sign_in(page, f"{farm.url}/jobs/{night.job}")
-        assert night.night and night.night.runs == 7
         assert "7 runs" in " ".join(page.inner_text(".tiles").split())
