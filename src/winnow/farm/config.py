@@ -37,6 +37,8 @@ class StoreAddress(Section, frozen=True):
     key: str = ""
     is_a_replacement: bool = False  # of another machine, which may come back
     zone_revision: int = 0  # rises whenever `zone` is changed, so that nodes can tell the later one
+    zone_changes: tuple[str, ...] = ()  # a random id of each command that has set it, sorted
+    host_checksum: int = 0  # of the host that was given this identity. It shows an edit by hand
 
     @property
     def identity(self) -> str:

@@ -57,8 +57,9 @@ def as_reported(access: Access, reports: Mapping[str, Report]) -> Access:
     stores = tuple(
         replace(it, zone_revision=it.zone_revision or 3) for it in access.stores if it.zone
     )
-    lists = (Members(stores), *(report.members for report in reports.values()))
-    return functools.reduce(Members.merged_with, lists, Members.of(access)).applied_to(access)
+    listed, lists = Members.of(access), (report.members for report in reports.values())
+    farm = functools.reduce(Members.merged_with, lists, Members()).with_the_zones_in(listed)
+    return listed.merged_with(Members(stores)).merged_with(farm).applied_to(access)
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:

@@ -1,7 +1,7 @@
 """Makes and changes a configuration's list of stores: their names, ports, zones and identities."""
 
 import itertools
-import time
+import secrets
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -107,14 +107,11 @@ def with_zones(stores: Stores, zones: Mapping[str, str]) -> Stores:
 
 
 def _in_zone(store: StoreAddress, zone: str | None) -> StoreAddress:
-    """The revision is the time, so that the later command wins even from an old copy of the files.
-
-    The same zone gets a new one too, since the stores' record may differ from this file.
-    """
+    """The same zone counts as a change too, since the stores' record may differ from this file."""
     if not zone:
         return store
-    revision = max(store.zone_revision + 1, int(time.time()))
-    return structs.replace(store, zone=zone, zone_revision=revision)
+    revision, changes = store.zone_revision + 1, sorted((*store.zone_changes, secrets.token_hex(4)))
+    return structs.replace(store, zone=zone, zone_revision=revision, zone_changes=tuple(changes))
 
 
 def _free_ports(stores: Stores, host: str, first_port: int) -> tuple[int, int, int, int]:

@@ -4,20 +4,23 @@ import time
 from functools import reduce
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from winnow.farm.config import Access, StoreAddress, StoreConfig
+from winnow.farm.operate.configure import LOOPBACK
 from winnow.farm.operate.store_list import with_zones
 from winnow.farm.storage.access.members import (
     HeardMembers,
     Members,
+    bound_to_its_host,
     save_members,
     saved_members,
     with_a_new_identity,
 )
-from winnow.farm.storage.ledger.place import members_to_start_with
+from winnow.farm.storage.ledger.arrival import members_to_start_with
 
-STORES = tuple(StoreAddress(f"store{number}", "a", 1, 2, 3, 4) for number in range(1, 7))
+STORES = tuple(StoreAddress(f"store{number}", LOOPBACK, 1, 2, 3, 4) for number in range(1, 7))
 FIVE, SIX = Members(STORES[:5], 5), Members(STORES, 6)
 SUCCESSOR = replace(with_a_new_identity(STORES[0]), host="b")
 
@@ -56,8 +59,10 @@ def test_an_old_disk_does_not_take_back_a_zone_that_has_no_revision(tmp_path: Pa
     started = asyncio.run(members_to_start_with(config, "store1", tmp_path))
     for merged in (started, started.merged_with(Members(old)), Members(old).merged_with(started)):
         assert {store.zone for store in merged.stores} == {"a"}
-    repeated = Members(with_zones(corrected, {"a": "a"}))
-    assert Members(old).merged_with(repeated) == started.merged_with(repeated) == repeated
+    repeated = Members(with_zones(corrected, {LOOPBACK: "a"}))
+    assert Members(old).merged_with(repeated) == repeated
+    own, *others = repeated.stores
+    assert started.merged_with(repeated) == Members((bound_to_its_host(own), *others))
 
 
 def test_two_zones_of_one_revision_merge_to_the_same_at_every_node() -> None:
@@ -65,10 +70,25 @@ def test_two_zones_of_one_revision_merge_to_the_same_at_every_node() -> None:
     assert one.merged_with(other) == other.merged_with(one)
 
 
-def test_the_later_command_sets_a_zone_even_in_an_old_copy_of_the_files() -> None:
-    current = Members((replace(STORES[0], zone="rack1", zone_revision=int(time.time()) - 1),))
-    corrected = Members(with_zones(STORES[:1], {"store1": "a"}))
-    assert current.merged_with(corrected) == corrected
+def test_the_later_command_sets_a_zone_even_in_an_old_copy_of_the_files(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def restart_with(stores: tuple[StoreAddress, ...]) -> Members:
+        config = StoreConfig(Access("farm", stores, "store", ""), "")
+        record = asyncio.run(members_to_start_with(config, "store2", tmp_path))
+        save_members(tmp_path, "farm", record)
+        return record
+
+    old_copy = mistaken = with_zones(STORES, {LOOPBACK: "a"})
+    save_members(tmp_path, "farm", Members(old_copy))
+    with monkeypatch.context() as fast_clock:
+        fast_clock.setattr(time, "time", lambda: 4e9)
+        for zone in ("rack1", "rack2", "rack3"):
+            mistaken = with_zones(mistaken, {"store1": zone})
+    before = restart_with(mistaken)
+    after = restart_with(with_zones(old_copy, {"store1": "b"}))
+    assert [each.named("store1").zone for each in (before, after)] == ["rack3", "b"]
+    assert before.merged_with(after) == restart_with(mistaken) == restart_with(old_copy) == after
 
 
 def test_a_file_counts_only_until_a_store_has_answered() -> None:

@@ -99,6 +99,47 @@ async def test_only_a_machine_that_a_change_brings_in_enters_it_in_the_record(si
     assert {report.members for report in reports.values()} == {Members.of(before)}
 
 
+async def test_an_empty_store_that_reaches_no_voter_enters_no_change_from_its_file(
+    six: Rig,
+) -> None:
+    await six.whole(*six.stores)
+    before = six.farm.config().store.access
+    await six.kill(*six.stores)
+    six.wipe("store3")
+    give_a_new_host(six, "store1")
+    six.start("store3")
+    await six.wait_for(lambda _: True, "store3")
+    six.reconfigure(stores=before.stores)
+    six.start(*{*six.stores} - {"store3"})
+    reports = await six.wait_for(lambda report: report.is_serving, *six.stores[1:], timeout_s=60)
+    assert {report.members for report in reports.values()} == {Members.of(before)}
+
+
+@pytest.mark.parametrize("has_checksums", [True, False])
+async def test_a_host_that_is_edited_by_hand_gives_no_second_machine_its_identity(
+    six: Rig, has_checksums: bool
+) -> None:
+    stores = six.farm.config().store.access.stores
+    if not has_checksums:
+        await six.kill(*six.stores)
+        six.wipe(*six.stores)
+        stores = tuple(replace(store, host_checksum=0) for store in stores)
+        six.reconfigure(stores=stores)
+        six.start(*six.stores)
+    await six.whole(*six.stores)
+    await six.kill("store1")
+    six.wipe("store1")
+    six.reconfigure(stores=(replace(stores[0], host="127.0.0.2"), *stores[1:]))
+    six.start("store1")
+    await until(lambda: "--replace-store store1" in six.farm.log_of("store1").read_text(), 60)
+    await six.kill("store1")
+    config = six.farm.config()
+    config.replace_store("store1")
+    config.save(six.farm.config_folder)
+    six.start("store1")
+    await six.whole(*six.stores)
+
+
 async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_they_started(
     six: Rig, tmp_path: Path
 ) -> None:
@@ -124,7 +165,8 @@ async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_the
 async def test_stores_whose_files_have_different_zones_of_no_revision_agree(six: Rig) -> None:
     await six.kill(*six.stores)
     six.wipe(*six.stores)
-    stores = [replace(it, zone_revision=0) for it in six.farm.config().store.access.stores]
+    listed = six.farm.config().store.access.stores
+    stores = [replace(it, zone_revision=0, zone_changes=()) for it in listed]
     six.reconfigure(stores=tuple(replace(store, zone="rack1") for store in stores))
     six.start(*six.stores[:3])
     await six.wait_for(lambda _: True, *six.stores[:3])

@@ -19,7 +19,7 @@ async def replace(farm: Voters, name: str, is_declared_erased: bool = False) -> 
     await farm.kill(name)
     shutil.move(farm.folder / name, farm.folder / f"old-{name}")
     stores = tuple(
-        structs.replace(with_a_new_identity(each), host="127.0.0.2") if each.name == name else each
+        with_a_new_identity(structs.replace(each, host="127.0.0.2")) if each.name == name else each
         for each in farm.access.stores
     )
     sole = tuple(each.identity for each in stores if each.name == name and is_declared_erased)

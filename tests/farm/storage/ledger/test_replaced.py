@@ -20,7 +20,7 @@ from winnow.farm.storage.access import calls
 from winnow.farm.storage.access.calls import Caller, LedgerCall, Report
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError
-from winnow.farm.storage.access.members import with_a_new_identity
+from winnow.farm.storage.access.members import Members, save_members, with_a_new_identity
 from winnow.farm.storage.ledger.epochs import Fence, decree
 
 pytestmark = pytest.mark.anyio
@@ -44,7 +44,7 @@ runpy.run_module("winnow.farm.storage.ledger", run_name="__main__")
 
 def give_a_new_host(rig: Rig, name: str, host: str = "127.0.0.2") -> None:
     stores = tuple(
-        structs.replace(with_a_new_identity(store), host=host) if store.name == name else store
+        with_a_new_identity(structs.replace(store, host=host)) if store.name == name else store
         for store in rig.farm.config().store.access.stores
     )
     rig.reconfigure(stores=stores)
@@ -299,6 +299,8 @@ async def test_a_second_machine_that_was_given_a_stores_identity_by_hand_stays_o
     stores = six.farm.config().store.access.stores
     six.reconfigure(stores=(structs.replace(stores[0], host="127.0.0.2"), *stores[1:]))
     twin = OldMachine(six, "store1")
+    twin.disk.mkdir()
+    save_members(twin.disk, twin.access.farm_id, Members.of(twin.access))  # or it would not start
     six.reconfigure(stores=stores)
     with twin.running():
         await twin.says("lists another machine as store1")

@@ -1,7 +1,7 @@
 """The record of a farm's stores and their zones, which the stores keep and every node goes by.
 
     `winnow configure`                       writes a change into the files
-    a machine that the change brings in      enters it in the record, as it starts (ledger/place.py)
+    a machine that the change brings in      enters it in the record (ledger/arrival.py)
     a quorum of the voters                   commit it: blobs count only under a record that they
                                              all have (blobs/membership.py), and new voters only in
                                              an epoch that they have started (ledger/epochs.py)
@@ -85,9 +85,13 @@ class Members(Struct, frozen=True):
             if (theirs.incarnation, theirs.key) > (ours.incarnation, ours.key):
                 stores[theirs.name] = theirs
             elif theirs.identity == ours.identity:
-                later = max(ours, theirs, key=lambda store: (store.zone_revision, store.zone))
+                later = max(ours, theirs, key=_rank_of_zone)
                 stores[ours.name] = structs.replace(
-                    ours, zone=later.zone, zone_revision=later.zone_revision
+                    ours,
+                    zone=later.zone,
+                    zone_revision=later.zone_revision,
+                    zone_changes=tuple(sorted({*ours.zone_changes, *theirs.zone_changes})),
+                    host_checksum=max(ours.host_checksum, theirs.host_checksum),
                 )
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
@@ -95,6 +99,19 @@ class Members(Struct, frozen=True):
         identities = (store.identity for store in stores.values())
         sole = tuple(each for each in identities if each in self.sole or each in other.sole)
         return Members(tuple(stores.values()), voter_count, sole)
+
+    def with_the_zones_in(self, listed: "Members") -> "Members":
+        """Enters each change of a zone that a file has and this record lacks, as the latest.
+
+        So changes count in the order in which they reach the record, and each counts only once.
+        """
+        stores = []
+        for theirs in (store for store in listed.stores if self.includes(store.identity)):
+            ours = self.named(theirs.name)
+            if {*theirs.zone_changes} - {*ours.zone_changes}:
+                revision = max(theirs.zone_revision, ours.zone_revision + 1)
+                stores.append(structs.replace(theirs, zone_revision=revision))
+        return self.merged_with(Members(tuple(stores)))
 
     def deferring_to(self, farm: "Members") -> "Members":
         """Where both have issued one incarnation of a store to different machines, takes `farm`'s.
@@ -113,12 +130,7 @@ class Members(Struct, frozen=True):
     def at_the_addresses_in(self, listed: "Members") -> "Members":
         """Two nodes may reach one machine by different addresses, so each keeps its file's."""
         addresses = {store.identity: store for store in listed.stores}
-        stores = (
-            structs.replace(
-                addresses.get(it.identity, it), zone=it.zone, zone_revision=it.zone_revision
-            )
-            for it in self.stores
-        )
+        stores = (_at_the_address_of(addresses.get(it.identity, it), it) for it in self.stores)
         return structs.replace(self, stores=tuple(stores))
 
     def applied_to(self, access: Access) -> Access:
@@ -138,9 +150,23 @@ class HeardMembers:
         return self._heard.at_the_addresses_in(self._listed) if self._heard.stores else self._listed
 
 
+def _rank_of_zone(store: StoreAddress) -> tuple[bool, int, str]:
+    return bool(store.zone_changes), store.zone_revision, store.zone
+
+
+def _at_the_address_of(listed: StoreAddress, store: StoreAddress) -> StoreAddress:
+    fields = ("host", "client_port", "route_port", "ledger_port", "blob_port")
+    return structs.replace(store, **{field: getattr(listed, field) for field in fields})
+
+
+def bound_to_its_host(store: StoreAddress) -> StoreAddress:
+    return structs.replace(store, host_checksum=zlib.crc32(store.machine.encode()))
+
+
 def with_a_new_identity(store: StoreAddress) -> StoreAddress:
     """Issues the identity of the machine that takes this one's place."""
     incarnation, key = store.incarnation + 1, secrets.token_hex(8)
+    store = bound_to_its_host(store)
     return structs.replace(store, incarnation=incarnation, key=key, is_a_replacement=True)
 
 

@@ -8,6 +8,7 @@ leader.py           how a call is committed
 follower.py         the other stores' part in that
 epochs.py           how a new leader or list of voters is put in place
 convener.py         when that is done, and by whom
+arrival.py          what a store that starts may enter in the record of members
 place.py            which machines are the farm's stores
 greeter.py          the heartbeats between the voters
 witnesses.py        how a store finds out from those that it has gone back in time

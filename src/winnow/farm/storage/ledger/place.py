@@ -9,69 +9,11 @@ import contextlib
 import secrets
 from pathlib import Path
 
-from msgspec import structs
-
-from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
-from winnow.farm.storage.access.calls import SILENCE_S, Caller, Report, members_in_use
-from winnow.farm.storage.access.members import Members, save_members, saved_members
-from winnow.trace.errors import BadInputError
+from winnow.farm.config import StoreAddress, host_and_port
+from winnow.farm.storage.access.calls import Caller, Report
+from winnow.farm.storage.access.members import save_members, saved_members
 
 ASK_EVERY_S = 1.0
-
-
-async def members_to_start_with(config: StoreConfig, name: str, folder: Path) -> Members:
-    """The farm's record, with the file's changes to the members if they bring this machine in.
-
-    Any other store may be restarted at any time, by a crash for example. From its file it takes
-    only what the operator has said of the present members: their zones, and which are erased.
-    """
-    listed, farm = Members.of(config.access), saved_members(folder, config.access.farm_id)
-    if not all(farm.includes(store.identity) for store in listed.stores):
-        farm = farm.merged_with(await members_in_use(config.access))
-    own, proposed = listed.named(name), listed.deferring_to(farm)
-    if (rightful := proposed.named(name)) != own:
-        raise BadInputError(
-            f"the farm has another {name} already, at {rightful.host}, so this file was made from"
-            " an old copy of the configuration (repeat `winnow configure` in the current folder)"
-        )
-    changed = farm.merged_with(proposed)
-    is_new = changed.includes(own.identity) and not farm.includes(own.identity)
-    if is_new and own.is_a_replacement and config.listen:
-        await _require_to_be_reached_at(own, config.listen)
-    if not (is_new or own.identity in {*changed.voters_identities} - {*farm.voters_identities}):
-        present = tuple(store for store in listed.stores if farm.includes(store.identity))
-        changed = farm.merged_with(Members(present, sole=listed.sole))
-    # Nothing tells which of two zones is the later if neither has a revision. Any store's file then
-    # outranks a disk, and the store's own file decides, once and for all nodes.
-    for store in listed.stores:
-        rank = 2 if store == own else 1
-        is_listed = store.zone and changed.includes(store.identity)
-        if is_listed and changed.named(store.name).zone_revision < rank:
-            changed = changed.merged_with(Members((structs.replace(store, zone_revision=rank),)))
-    return changed
-
-
-async def _require_to_be_reached_at(own: StoreAddress, listen: str) -> None:
-    """An old machine that restarts with the new file must not take itself for its successor."""
-    token = secrets.token_bytes(16)
-
-    def answer(_: asyncio.StreamReader, caller: asyncio.StreamWriter) -> None:
-        caller.write(token)
-        caller.close()
-
-    with contextlib.suppress(OSError, EOFError):
-        async with (
-            await asyncio.start_server(answer, listen, own.ledger_port),
-            asyncio.timeout(SILENCE_S),
-        ):
-            reader, writer = await asyncio.open_connection(own.host, own.ledger_port)
-            with contextlib.closing(writer):
-                if await reader.readexactly(len(token)) == token:
-                    return
-    raise BadInputError(
-        f"the file gives the place of {own.name} to {host_and_port(own.host, own.ledger_port)},"
-        " which does not lead to this machine (an old machine keeps its old store.json)"
-    )
 
 
 class StorePlace:

@@ -10,14 +10,14 @@ import hmac
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from winnow.farm.config import StoreAddress, StoreConfig, load_config
+from winnow.farm.config import Access, StoreAddress, StoreConfig, load_config
 from winnow.farm.operate.ports import require_free
 from winnow.farm.service import tls_context, until_signalled
 from winnow.farm.storage.access.calls import (
@@ -37,6 +37,7 @@ from winnow.farm.storage.access.interface import MAX_APPEND_BYTES, StoreError, U
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS
 from winnow.farm.storage.ledger import server
+from winnow.farm.storage.ledger.arrival import members_to_start_with
 from winnow.farm.storage.ledger.blob_supervisor import BlobSupervisor
 from winnow.farm.storage.ledger.bus_server import BusServer
 from winnow.farm.storage.ledger.convener import keep_convening
@@ -44,7 +45,7 @@ from winnow.farm.storage.ledger.disk import Disk, free_bytes
 from winnow.farm.storage.ledger.epochs import Fence, Start
 from winnow.farm.storage.ledger.follower import LeaderOrder
 from winnow.farm.storage.ledger.greeter import Hello
-from winnow.farm.storage.ledger.place import StorePlace, members_to_start_with
+from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.voter import Voter
 from winnow.farm.storage.ledger.watchdog import Watchdog
 from winnow.farm.tasks import keep_running
@@ -70,7 +71,21 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     # This check also keeps a second launcher from running on the same store.
     require_free(host, address)
     os.umask(0o077)
-    members = await members_to_start_with(config, name, folder)
+
+    @contextlib.asynccontextmanager
+    async def serving(application: web.Application) -> AsyncIterator[None]:
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            tls = tls_context(config.identity)
+            await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    members = await members_to_start_with(
+        config, name, folder, lambda: serving(_application_with_no_record(config, address, folder))
+    )
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
         caller.learn(members)
@@ -100,12 +115,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             )
             return voter.describe(own) if place.is_a_voter or place.objection else own
 
-        application = ledger_application(place, caller, voter, report)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        stack.push_async_callback(runner.cleanup)
-        tls = tls_context(config.identity)
-        await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+        await stack.enter_async_context(serving(ledger_application(place, caller, voter, report)))
         await place.check_its_address()
         await keep_running(
             place.run(),
@@ -117,17 +127,46 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         )
 
 
+def _application_with_no_record(
+    config: StoreConfig, address: StoreAddress, folder: Path
+) -> web.Application:
+    reason = f"it waits for {config.access.quorum} voters to answer, to hear the farm's members"
+    report = Report(
+        address.name,
+        "waiting",
+        reason,
+        free_bytes(folder),
+        config.reserve_bytes,
+        protocol=PROTOCOL,
+        is_unread=True,
+        identity=address.identity,
+    )
+
+    async def answer(request: web.Request) -> web.Response:
+        _require_the_secret(request, config.access, address)
+        if request.path != "/report":
+            raise web.HTTPServiceUnavailable(text=f"{address.name} will not do: {reason}")
+        return _answer(report)
+
+    application = web.Application()
+    application.router.add_route("*", "/{step}", answer)
+    return application
+
+
+def _require_the_secret(request: web.Request, access: Access, own: StoreAddress) -> None:
+    given = request.headers.get("Authorization", "").encode(errors="replace")
+    if not hmac.compare_digest(given, f"Bearer {access.ledger_secret}".encode()):
+        raise web.HTTPUnauthorized(text=f"{own.name} does not know that secret")
+
+
 def ledger_application(
     place: StorePlace, caller: Caller, voter: Voter, report: Callable[[], Report]
 ) -> web.Application:
     address = place.own
-    expected = f"Bearer {caller.access.ledger_secret}".encode()
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        given = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(given, expected):
-            return web.Response(status=401, text=f"{address.name} does not know that secret")
+        _require_the_secret(request, caller.access, address)
         is_same_protocol = request.headers.get(PROTOCOL_HEADER) == str(PROTOCOL)
         try:
             if request.path == "/report":

@@ -1,0 +1,132 @@
+"""Decides what a store that starts may enter in the farm's record of members, from its file.
+
+Only a machine that a change brings in enters that change. Any other store may be restarted at any
+time, by a crash for example. From its file it takes only what the operator has said of the present
+members: their zones, and which are erased.
+
+A store with an empty disk cannot tell by itself which of the two it is, so it asks the voters.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec import structs
+
+from winnow.farm.config import Access, StoreAddress, StoreConfig, host_and_port
+from winnow.farm.storage.access.calls import PROTOCOL, REPORT_S, SILENCE_S, Caller, Report
+from winnow.farm.storage.access.interface import StoreError
+from winnow.farm.storage.access.members import Members, bound_to_its_host, saved_members
+from winnow.farm.storage.ledger.watchdog import pulse
+from winnow.trace.errors import BadInputError
+
+ASK_AGAIN_S = 0.1
+
+
+async def members_to_start_with(
+    config: StoreConfig,
+    name: str,
+    folder: Path,
+    answering: Callable[[], contextlib.AbstractAsyncContextManager[None]] = contextlib.nullcontext,
+) -> Members:
+    """Within `answering`, the store tells whoever asks that it has no record."""
+    listed, saved = Members.of(config.access), saved_members(folder, config.access.farm_id)
+    own, farm = listed.named(name), saved
+    if not saved.includes(own.identity):
+        async with answering():
+            farm = await _ask_the_voters(config.access, own, saved)
+    elif saved.merged_with(listed) != saved:
+        farm = await _ask_the_voters(config.access, own, saved)
+    proposed = listed.deferring_to(farm)
+    if (rightful := proposed.named(name)) != own:
+        raise BadInputError(
+            f"the farm has another {name} already, at {rightful.host}, so this file was made from"
+            " an old copy of the configuration (repeat `winnow configure` in the current folder)"
+        )
+    farm = farm.with_the_zones_in(listed)
+    changed = farm.merged_with(proposed)
+    is_new = changed.includes(own.identity) and not farm.includes(own.identity)
+    if is_new and own.is_a_replacement and config.listen:
+        await _require_to_be_reached_at(own, config.listen)
+    if not (is_new or own.identity in {*changed.voters_identities} - {*farm.voters_identities}):
+        present = tuple(store for store in listed.stores if farm.includes(store.identity))
+        changed = farm.merged_with(Members(present, sole=listed.sole))
+    changed = _with_the_gaps_filled(changed, listed, own)
+    if changed.includes(own.identity) and not saved.includes(own.identity):
+        _require_to_be_the_same_host(own, changed.named(name))
+    return changed
+
+
+async def _ask_the_voters(access: Access, own: StoreAddress, farm: Members) -> Members:
+    """Adds their records to `farm`, until one knows of this machine or a quorum has answered.
+
+    In a new farm they all answer that they have none.
+    """
+    answered: set[str] = set()
+
+    async def ask(voter: StoreAddress) -> None:
+        nonlocal farm
+        with contextlib.suppress(StoreError):
+            report = await caller.ask(voter, "report", Members(), Report, REPORT_S)
+            if report.protocol == PROTOCOL:
+                farm = farm.merged_with(report.members)
+                answered.add(report.name)
+
+    async with contextlib.aclosing(Caller(access)) as caller:
+        while True:
+            known = farm.at_the_addresses_in(Members.of(access)).voters
+            await asyncio.gather(*map(ask, {*access.voters, *known}))
+            issued = (store.incarnation for store in farm.stores if store.name == own.name)
+            if max(issued, default=-1) >= own.incarnation or len(answered) >= access.quorum:
+                return farm
+            pulse()
+            await asyncio.sleep(ASK_AGAIN_S)
+
+
+def _with_the_gaps_filled(record: Members, listed: Members, own: StoreAddress) -> Members:
+    """A farm's files may have no revisions of the zones, and no checksums of the hosts.
+
+    Any store's file then outranks a disk, and the store's own file decides, once and for all nodes.
+    """
+    for store in (store for store in listed.stores if record.includes(store.identity)):
+        known, rank = record.named(store.name), 2 if store == own else 1
+        if store.zone and not known.zone_changes and known.zone_revision < rank:
+            record = record.merged_with(Members((structs.replace(store, zone_revision=rank),)))
+        if store == own and not known.host_checksum:
+            record = record.merged_with(Members((bound_to_its_host(own),)))
+    return record
+
+
+def _require_to_be_the_same_host(own: StoreAddress, recorded: StoreAddress) -> None:
+    """Otherwise two machines would have one identity, and the old one would go on counting."""
+    if bound_to_its_host(own).host_checksum != recorded.host_checksum:
+        raise BadInputError(
+            f"the host of {own.name} was changed by hand, and this machine lacks that store's disk"
+            f" (run `winnow configure --replace-store {own.name}` on the changed files, which shuts"
+            " the old machine out)"
+        )
+
+
+async def _require_to_be_reached_at(own: StoreAddress, listen: str) -> None:
+    """An old machine that restarts with the new file must not take itself for its successor."""
+    token = secrets.token_bytes(16)
+
+    def answer(_: asyncio.StreamReader, caller: asyncio.StreamWriter) -> None:
+        caller.write(token)
+        caller.close()
+
+    with contextlib.suppress(OSError, EOFError):
+        async with (
+            await asyncio.start_server(answer, listen, own.ledger_port),
+            asyncio.timeout(SILENCE_S),
+        ):
+            reader, writer = await asyncio.open_connection(own.host, own.ledger_port)
+            with contextlib.closing(writer):
+                if await reader.readexactly(len(token)) == token:
+                    return
+    raise BadInputError(
+        f"the file gives the place of {own.name} to {host_and_port(own.host, own.ledger_port)},"
+        " which does not lead to this machine (an old machine keeps its old store.json)"
+    )
