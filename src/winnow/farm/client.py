@@ -302,6 +302,9 @@ class Client:
     def revoke_machine(self, name: str) -> shapes.WorkerListing:
         return self._post("workers/revoke", {"name": name}, shapes.WorkerListing)
 
+    def take_machine_back(self, identity: str) -> shapes.WorkerListing:
+        return self._post("workers/take-back", {"name": identity}, shapes.WorkerListing)
+
     def _send_bundles(self, named: list[Bundle]) -> None:
         for bundle in named:
             self.send_once(bundle.blob_id, partial(bundles.require_archive, bundle))

@@ -59,7 +59,7 @@ def test_a_hosts_name_revokes_a_second_key_of_which_the_farm_has_not_heard() -> 
     asyncio.run(story())
 
 
-def test_a_hosts_name_revokes_its_keys_so_far_and_no_later_one() -> None:
+def test_a_hosts_name_revokes_all_its_keys_but_one_that_is_taken_back_afterwards() -> None:
     async def story() -> None:
         ledger, access = MemoryStorage().ledger, new_farm().store.access
         used, unused, neighbours = (
@@ -69,14 +69,19 @@ def test_a_hosts_name_revokes_its_keys_so_far_and_no_later_one() -> None:
         await roster._write(_Change(seen=(Presence("worker", "w1", "1.0", used),)))
         await roster.revoke("w1")
         later = machine_named_in(new_key(access, "w1"))
+        await roster.take_back(later)
+        for refused in (used, "w1"):
+            with pytest.raises(BadInputError, match="make the host a new key"):
+                await roster.take_back(refused)
         await restarted.save()
         verdicts = [each in restarted.revoked for each in (used, unused, neighbours, later)]
         assert verdicts == [True, True, False, False]
+        await restarted.revoke("w1")
+        assert later in restarted.revoked
 
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a key from afterwards")
 def test_a_hosts_name_revokes_an_unused_key_that_a_fast_clock_has_dated() -> None:
     async def story() -> None:
         ledger, access = MemoryStorage().ledger, new_farm().store.access

@@ -98,10 +98,15 @@ def workers(
             metavar="MACHINE", help="Shut this machine out for good. Give its host or id."
         ),
     ] = None,
+    take_back: Annotated[
+        str | None,
+        typer.Option(metavar="ID", help="Let in this new key of a host that has been revoked."),
+    ] = None,
 ) -> None:
     """List each worker, with its machine and its version. Exits with 3 if any is missing."""
     client = connect()
     listing = client.revoke_machine(revoke) if revoke else client.workers()
+    listing = client.take_machine_back(take_back) if take_back else listing
     listing = client.forget_missing_workers() if forget_missing else listing
     found = listing.workers
     lines = [
@@ -116,5 +121,5 @@ def workers(
     ):
         lines.append("With its pool's token, it can join under another name: revoke that too.")
     lines += [listing.shortage] if listing.shortage else []
-    status = Status.REFUSED if states["missing"] and not revoke else Status.DONE
+    status = Status.REFUSED if states["missing"] and not (revoke or take_back) else Status.DONE
     finish("\n".join(lines), listing, status)

@@ -70,8 +70,11 @@ class Gatekeeper:
         machine = machine_proved_by(self._access, key)
         if machine is None:
             raise NotAdmittedError("that password does not allow this")
-        if machine in self._revoked:
+        if self._revoked.has_for_good(machine):
             raise NotAdmittedError(f"the key of the machine {machine} has been revoked")
+        if machine in self._revoked:
+            advice = f"if this key is new, run `winnow workers --take-back {machine}`"
+            raise NotAdmittedError(f"the host of the machine {machine} has been revoked ({advice})")
         if time.monotonic() - self._read_s > LIST_LASTS_S:
             raise NotAdmittedError("it cannot read in the ledger which machines are revoked")
         return machine

@@ -2,8 +2,15 @@
 
 The proof is a keyed hash of the identity, under a secret that only stores and coordinators have. So
 the stores need no list of the machines, and one can be added without telling any node. An identity
-ends in the second at which it was made, in hex, and five random characters. So all the keys that a
-host has had can be revoked at once, known or not, and the host can still be given another.
+ends in the second at which it was made, in hex, and five random characters.
+
+The list of revoked machines has four kinds of entry, whose order does not matter:
+
+    w7-6b409a80k3x2c              this key, for good
+    node_in_any_pool 1799395968   the keys that this host had got by joining, by the farm's clock
+    w7 ban 9f86d081               all the keys that `winnow configure` makes for this host, since
+                                  the farm cannot trust the clock that dates them
+    w7-6b409b11p0a7e lift 9f86d081    but for this one, which the operator has taken back since
 """
 
 import hmac
@@ -22,7 +29,7 @@ from winnow.trace.errors import BadInputError
 
 KEY_FILE = "machine.key"
 LONGEST_STEM = 50
-REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity, or a `host_entry`
+REVOKED_LOG = "revoked-machines"  # in the ledger
 # A key with no date, which ends in six hex digits, counts as older than every revocation.
 IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-(?:[0-9a-f]{6}|(?P<date>[0-9a-f]{8})[0-9a-z]{5})")
 
@@ -37,14 +44,25 @@ class Revoked(set[str]):
     def __init__(self) -> None:
         super().__init__()
         self._until_unix_s: dict[str, int] = {}  # by host, the date of its last key that is revoked
+        self._bans: dict[str, set[str]] = {}  # by host
+        self._lifted: dict[str, set[str]] = {}  # by identity
 
     def read(self, entries: Iterable[bytes]) -> None:
         for entry in entries:
-            name, _, date = entry.decode().partition(" ")
-            if date:
-                self._until_unix_s[name] = max(int(date), self._until_unix_s.get(name, 0))
-            else:
-                self.add(name)
+            match entry.decode().split(" "):
+                case [host, "ban", ban]:
+                    self._bans.setdefault(host, set()).add(ban)
+                case [machine, "lift", ban]:
+                    self._lifted.setdefault(machine, set()).add(ban)
+                case [host, date]:
+                    self._until_unix_s[host] = max(int(date), self._until_unix_s.get(host, 0))
+                case _:
+                    self.add(entry.decode())
+
+    def entries_to_take_back(self, machine: str) -> list[bytes]:
+        """One for each ban of its host that covers this key."""
+        bans = self._bans.get(revocable_name_of(machine), set()) - self._lifted.get(machine, set())
+        return [f"{machine} lift {ban}".encode() for ban in sorted(bans)]
 
     def has_host_since(self, name: str, unix_s: float) -> bool:
         """Whether this host's keys have been revoked in that second, or later."""
@@ -56,13 +74,19 @@ class Revoked(set[str]):
         return any(machine.rpartition("-")[0] == stem for machine in self)
 
     def __contains__(self, machine: object) -> bool:
-        host = str(machine).rpartition("-")[0]
-        if not self.isdisjoint((machine, host, voice_of(str(machine)))):
+        return self.has_for_good(str(machine)) or bool(self.entries_to_take_back(str(machine)))
+
+    def has_for_good(self, machine: str) -> bool:
+        if not self.isdisjoint((machine, machine.rpartition("-")[0], voice_of(machine))):
             return True
-        host = revocable_name_of(str(machine))
-        if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(str(machine))):
+        host = revocable_name_of(machine)
+        if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(machine)):
             return False
         return int(identity["date"] or "0", 16) <= self._until_unix_s[host]
+
+
+def ban_entry(host: str) -> bytes:
+    return f"{stem_of(host)} ban {secrets.token_hex(4)}".encode()
 
 
 def host_entry(host: str, unix_s: float) -> bytes:

@@ -23,6 +23,7 @@ from winnow.farm.machines.keys import (
     LONGEST_STEM,
     REVOKED_LOG,
     Revoked,
+    ban_entry,
     host_entry,
     stem_of,
 )
@@ -183,7 +184,7 @@ class Roster:
     async def revoke(self, name: str) -> None:
         """Revokes a worker machine's key for good, so that its workers can no longer connect.
 
-        `name` is the machine's identity, or a host, which stands for all its keys so far.
+        `name` is the machine's identity, or a host, which stands for all its keys.
         """
         await self._reads.join()
         agents = self._agents()
@@ -209,9 +210,11 @@ class Roster:
             machines.add(name)
         if not (machines or pooled):
             raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
-        # The known keys are also revoked one by one, in case a clock that was ahead has dated them.
+        # The known keys are also revoked one by one, so that none of them can be taken back.
         await self.revoke_identities(machines)
-        names = [name, in_any_pool(name)] if machines != {name} else []
+        names = [in_any_pool(name)] if machines != {name} else []
+        while names and not await self._append_revocation(ban_entry(name)):
+            pass
         names += [joining_of(revocable_name_of(name))] if voice_of(name) != name else []
         if names:
             # Until the first entries were committed, the host could still join for a later key.
@@ -219,6 +222,17 @@ class Roster:
             if int(unix_s) < int(self._ledger.unix_s()):
                 unix_s = await self._revoke_keys_so_far(names)
             await asyncio.sleep(1 - unix_s % 1)  # a key that is made after the answer must work
+
+    async def take_back(self, machine: str) -> None:
+        """Lets in one new key of a host that has been revoked."""
+        await self._reads.join()
+        if not IDENTITY.fullmatch(machine) or self.revoked.has_for_good(machine):
+            raise BadInputError(
+                f"{machine} is no identity, or is revoked for good (make the host a new key with"
+                " `winnow configure`, and give that key's part up to the dot)"
+            )
+        while entries := self.revoked.entries_to_take_back(machine):
+            await self._append_revocation(entries[0])
 
     async def _revoke_keys_so_far(self, names: list[str]) -> float:
         """Gives the time up to which they are revoked."""

@@ -140,3 +140,10 @@ def _info(holder: TokenHolder) -> TokenInfo:
 
 def _listing(own: TeamView) -> TokenListing:
     return TokenListing([_info(each) for each in own.tokens.holders() if own.sees(each.team)])
+
+
+@router.post("/workers/take-back")
+async def take_machine_back(farm: Farm, admin: Operator, machine: Named) -> WorkerListing:
+    """Let in one new key of a host that has been revoked. Name that key's identity."""
+    await farm.coordinator.roster.take_back(machine.name)
+    return await list_workers(farm)
