@@ -113,13 +113,15 @@ async def test_an_archived_job_is_in_no_list_but_its_id_gives_it_to_its_own_team
         await farm.catalog.create(replace(OLD, state="queued"))
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="no coordinator keeps their ids")
 async def test_the_start_of_an_archived_jobs_id_gives_it() -> None:
     storage = MemoryStorage()
     await save(storage.ledger, OLD)
     farm = await _started(storage)
     await archive_jobs(storage, farm.catalog, [OLD.job])
     assert await farm.frontend.status(OLD.job[:12]) == OLD
+    await save(storage.ledger, replace(OLD, job=OLD.job[:4].ljust(20, "z")))
+    with pytest.raises(BadInputError, match="give more of the id"):
+        await farm.frontend.status(OLD.job[:4])
 
 
 async def test_a_client_fetches_the_result_of_an_archived_job() -> None:

@@ -452,8 +452,8 @@ class Frontend:
         if "-" in job_id:  # it stands for a class of packed failures, whose counts are read apart
             await self._catalog.refresh_stand_ins()
             job = self._catalog.find(job_id, team)
-        job = job or await find_archived_job(self._storage, job_id)
-        if job is None or team not in (None, job.team):
+        job = await find_archived_job(self._storage, job_id, lambda its: team in (None, its), job)
+        if job is None:
             raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
         return job
 

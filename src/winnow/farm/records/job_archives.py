@@ -2,15 +2,16 @@
 
 A flooded night makes thousands of spot checks that only repeat a known result (packs/counts.py).
 Their records go into one blob, and each one's log is replaced by a pointer to that. Such a job is
-in no list and no coordinator's memory, but its whole id still gives its status, history and result.
+in no list and no coordinator's memory, but its id still gives its status, history and result.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
 import zstandard
 
+from winnow.farm import ids
 from winnow.farm.jobs import Job
 from winnow.farm.records.catalog import ARCHIVED, PAGE, Catalog
 from winnow.farm.storage.access.interface import EMPTY, Storage
@@ -29,14 +30,22 @@ async def archive_jobs(storage: Storage, catalog: Catalog, job_ids: Sequence[str
         await asyncio.gather(*(catalog.point_to_archive(job, blob) for job in jobs))
 
 
-async def find_archived_job(storage: Storage, job_id: str) -> Job | None:
-    if len(job_id) != _ID_DIGITS or not (job_id.isascii() and job_id.isalnum()):
-        return None
-    entries = (await storage.ledger.read(f"job.{job_id}")).entries
-    if not (entries and entries[-1].startswith(ARCHIVED)):
-        return None
-    archive = await storage.blobs.get(entries[-1].removeprefix(ARCHIVED).decode())
-    return next((job for job in jobs_in(archive) if job.job == job_id), None)
+async def find_archived_job(
+    storage: Storage, short: str, sees: Callable[[str], bool], listed: Job | None = None
+) -> Job | None:
+    """The job whose id is `short` or begins with it, among those of the teams that one `sees`.
+
+    `listed` is what the catalog has found. Raises BadInputError if several jobs may be meant.
+    """
+    is_an_id = ids.SHORTEST_ID <= len(short) <= _ID_DIGITS and short.isascii() and short.isalnum()
+    if not is_an_id or (listed and listed.job == short):
+        return listed
+    found = {listed.job: listed} if listed else {}
+    for append in (await storage.ledger.read(f"job.{short}*")).appends:
+        if (pointer := append.entries[-1]).startswith(ARCHIVED):
+            jobs = jobs_in(await storage.blobs.get(pointer.removeprefix(ARCHIVED).decode()))
+            found |= {it.job: it for it in jobs if f"job.{it.job}" == append.log and sees(it.team)}
+    return found.get(ids.the_only(short, found) or short)
 
 
 async def archived_jobs(storage: Storage) -> AsyncIterator[Job]:

@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import TypeVar
 
@@ -68,9 +69,7 @@ class Faults:
 
 def _matches(logs: str, log: str) -> bool:
     wanted, words = logs.split("."), log.split(".")
-    return len(wanted) == len(words) and all(
-        pattern in ("*", word) for pattern, word in zip(wanted, words, strict=True)
-    )
+    return len(wanted) == len(words) and all(map(fnmatchcase, words, wanted))
 
 
 class MemoryLedger:

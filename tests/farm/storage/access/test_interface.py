@@ -95,6 +95,12 @@ async def test_a_pattern_is_read_in_pages_in_the_order_of_writing(
     assert [append.log for append in second.appends] == [f"{log}.2", f"{log}.1", f"{log}.0"]
 
 
+async def test_a_star_may_stand_for_the_end_of_a_word(clients: Clients, log: str) -> None:
+    for word in ("abz", "a", "ab.deep", "ab", "ac", "ab0"):
+        await clients[0].ledger.append(f"{log}.{word}", [word.encode()], EMPTY)
+    assert (await clients[0].ledger.read(f"{log}.ab*")).entries == [b"abz", b"ab", b"ab0"]
+
+
 async def test_a_log_larger_than_a_batch_is_read_whole(clients: Clients, log: str) -> None:
     entries = [bytes([number]) * MAX_APPEND_BYTES for number in range(5)]
     version = EMPTY

@@ -110,8 +110,8 @@ async def name_file(farm: Farm, own: Own, bugs: Bugs, short: Id) -> shapes.FileN
     try:
         return shapes.FileName(bugs.file_of(short))
     except NotFoundError:
-        archived = await farm.prove(find_archived_job(farm.storage, short))
-        if archived is None or not own.sees(archived.team):
+        archived = await farm.prove(find_archived_job(farm.storage, short, own.sees))
+        if archived is None:
             raise
         return shapes.FileName(archived.file())
 

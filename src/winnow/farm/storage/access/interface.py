@@ -93,8 +93,8 @@ class Ledger(Protocol):
         """Reads the writes to a log above version `after`, including all that have been
         acknowledged.
 
-        `logs` is a log's name, in which a `*` may stand for any one word: `job.*`. With a `limit`,
-        at most that many are given, and a page with fewer is the last.
+        `logs` is a log's name, in which a `*` may stand for any one word, or for the end of one:
+        `job.*`. With a `limit`, at most that many are given, and a page with fewer is the last.
         """
 
     async def append(

@@ -10,7 +10,7 @@ _NAME = re.compile(rf"{_WORD}(\.{_WORD}){{0,7}}")
 
 
 def check_pattern(logs: str) -> None:
-    literal = ".".join("any" if word == "*" else word for word in logs.split("."))
+    literal = ".".join(re.sub(r"\*$", "x", word) for word in logs.split("."))
     if not _NAME.fullmatch(literal):
         raise ValueError(f"{logs!r} names no logs: use letters, digits, - and _, joined by dots")
 

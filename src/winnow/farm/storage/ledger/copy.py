@@ -242,7 +242,10 @@ class Copy:
         if "*" in read.logs:
             # A star of GLOB would match dots too, so the number of dots must be the same.
             condition = "log GLOB ?1 AND log NOT GLOB ?1 || '.*'"
-            if (first_word := read.logs.partition(".")[0]) != "*":
+            if (start := read.logs.partition("*")[0]) and not start.endswith("."):
+                condition = f"{condition} AND log BETWEEN ? AND ?"
+                values += [start, f"{start}~"]
+            elif first_word := start.partition(".")[0]:
                 condition, values = f"{condition} AND {_FIRST_WORD} = ?", [read.logs, first_word]
         query = f"SELECT version, record FROM appends WHERE {condition} AND version > ?"
         limit = -1 if read.limit is None else read.limit
