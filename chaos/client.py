@@ -198,6 +198,12 @@ class Client:
         call, body = self._send("GET", f"/v1/traces/{trace}")
         return self._noted(Fetched(call, trace, sha256(body) if call.is_ok else "")), body
 
+    def fetch_copy(self, trace: str) -> tuple[Fetched, bytes]:
+        """For a client of one store. A blob comes behind a line of hashes (docs/blobs.md)."""
+        call, sealed = self._send("GET", f"/blobs/{trace}")
+        body = sealed.partition(b"\n")[2]
+        return self._noted(Fetched(call, trace, sha256(body) if call.is_ok else "")), body
+
     def examine(self, job: str, original: bytes, result_id: str | None = None) -> Examined:
         path = f"/v1/traces/{result_id}" if result_id else f"/v1/jobs/{job}/result"
         call, body = self._send("GET", path)

@@ -160,19 +160,23 @@ class Load:
 
         self._act(f"guest{next(self._guests)}", submit)
 
-    def probe(self, traces: list[str], patience_s: float) -> None:
-        """Fetches each of these traces until it comes, or until none has come for a while."""
+    def probe(self, traces: list[str], patience_s: float, store: Access | None = None) -> None:
+        """Fetches each of these traces until it comes, or until none has come for a while.
+
+        A store that is alone must be asked itself, since no coordinator can then check a token.
+        """
+        fetch = Client.fetch_copy if store else Client.fetch
 
         def fetch_all(client: Client) -> None:
             left, progress_s = deque(traces), time.monotonic()
             while left and time.monotonic() - progress_s < patience_s:
-                if client.fetch(trace := left.popleft())[0].call.is_ok:
+                if fetch(client, trace := left.popleft())[0].call.is_ok:
                     progress_s = time.monotonic()
                 else:
                     left.append(trace)
                     time.sleep(0.05)
 
-        self._act(f"{PROBER}{next(self._guests)}", fetch_all)
+        self._act(f"{PROBER}{next(self._guests)}", fetch_all, store)
 
     def guest(self, role: str) -> closing[Client]:
         """A client for a plot to act with."""
@@ -180,8 +184,9 @@ class Load:
         rng = random.Random(f"{self._seed} {name}")
         return closing(Client(name, self._access, self._recorder, rng))
 
-    def _act(self, name: str, role: Callable[[Client], None]) -> None:
-        client = Client(name, self._access, self._recorder, random.Random(f"{self._seed} {name}"))
+    def _act(self, name: str, role: Callable[[Client], None], access: Access | None = None) -> None:
+        rng = random.Random(f"{self._seed} {name}")
+        client = Client(name, access or self._access, self._recorder, rng)
         try:
             role(client)
         finally:

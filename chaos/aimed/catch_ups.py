@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from chaos.client import Access
 from chaos.history import Stuck
 from chaos.machine import Machine
 from chaos.stage import Stage, image_of, until
@@ -66,13 +67,19 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
     else:
         # At once, before its scrub can find a hole and mend it.
         with stage.killed([store for store in stage.lab.stores if store is not laggard]):
-            stage.load.probe(missed, patience_s=20)
+            stage.load.probe(missed, patience_s=20, store=_access_to(stage, laggard))
     # After this, the only disk that was there throughout is the one that was interrupted.
     for wiped in (sources[:2], sources[2:]):
         if wiped and stage.await_health():
             with stage.killed(wiped, "empty-disk"):
                 for store in wiped:
                     store.disk.wipe()
+
+
+def _access_to(stage: Stage, store: Machine) -> Access:
+    access = stage.lab.settings("coordinator")["access"]
+    urls = (stage.lab.blobs_url(each) for each in access["stores"] if each["name"] == store.name)
+    return stage.lab.access._replace(urls=tuple(urls), token=access["password"])
 
 
 def _is_for(stage: Stage, store: Machine, trace: str) -> bool:

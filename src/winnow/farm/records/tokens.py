@@ -1,9 +1,9 @@
 """Who may use the farm: the tokens in the coordinators' file, and those made by command since.
 
 The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
-reads the changes every second or two. One that is cut off from the stores accepts no request that
-changes anything, and after 30 s it hands out no data. So a token that was revoked meanwhile can
-then see only the state of the farm's nodes, which an operator needs most during an outage.
+reads the changes every second or two. One that is cut off from the stores changes nothing and
+hands out no data. So a token that was revoked meanwhile can see only the state of the farm's nodes,
+which an operator needs most during an outage.
 """
 
 import asyncio
@@ -29,10 +29,8 @@ from winnow.trace.errors import BadInputError
 
 LOG = "tokens"
 READ_EVERY_S = 1.5
-# A request that changes something needs the list of tokens to have been read this recently.
+# A request for data or a change needs the list of tokens to have been read this recently.
 FRESH_S = 3.0
-# One that only reads should ride out an election, so for that this is recent enough.
-RECENT_S = 30.0
 REVOKED_AT_ONCE = 1000
 # Even a token that may only read can sign out, and must not be able to flood the ledger that way.
 SIGN_OUT_EVERY_S = 0.5

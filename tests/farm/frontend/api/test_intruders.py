@@ -20,7 +20,6 @@ from bench.farm.standin import TARGET, TOPOLOGY
 from tests.farm.frontend.api.served import TOKENS, Served, served
 from winnow.farm import messages, vetting
 from winnow.farm.config import Token
-from winnow.farm.frontend.api import common
 from winnow.farm.frontend.api.shapes import CampaignRequest
 from winnow.farm.machines.keys import machine_named_in
 from winnow.farm.records import tokens
@@ -206,25 +205,8 @@ def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_i
         trace = http.post("/v1/traces", content=_trace("run")).json()["trace"]
         paths = f"/v1/traces/{trace}", f"/files/{trace}/name.trace", "/v1/farm", "/metrics"
         no_quorum = AsyncMock(side_effect=UnavailableError("the stores do not answer"))
-        monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
         assert [http.get(path).status_code for path in paths] == [200, 200, 200, 200]
-        monkeypatch.setattr(common, "RECENT_S", 0.0)
-        assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut looks like an outage")
-def test_a_coordinator_that_is_cut_off_hands_out_no_trace_after_three_seconds(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    with (
-        served() as farm,
-        httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer s"}, timeout=60) as http,
-    ):
-        trace = http.post("/v1/traces", content=_trace("run")).json()["trace"]
-        no_quorum = AsyncMock(side_effect=UnavailableError("the stores do not answer"))
         monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
-        later_s = time.monotonic() + 4
-        monkeypatch.setattr(
-            "winnow.farm.records.tokens.time", SimpleNamespace(monotonic=lambda: later_s)
-        )
-        assert http.get(f"/v1/traces/{trace}").status_code == 503
+        later_s = time.monotonic() + 3
+        monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+        assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]

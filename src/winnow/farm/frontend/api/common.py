@@ -18,7 +18,7 @@ from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
 from winnow.farm.frontend.api.shapes import ApiError
 from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.jobs import Job
-from winnow.farm.records.tokens import FRESH_S, RECENT_S, TokenBook, TokenHolder
+from winnow.farm.records.tokens import FRESH_S, TokenBook, TokenHolder
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.teams import Commission, Priority, within
 from winnow.farm.triage.service import Triage
@@ -110,10 +110,8 @@ class Context:
     ) -> TokenHolder | None:
         tokens, holder = self.tokens, look_up()
         is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
-        oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
-        # An older list will do only if no newer one can be had. After a pause, one can.
-        wanted_s = oldest_s if is_of_state else min(oldest_s, FRESH_S)
-        if holder is not None and tokens.was_read_within(wanted_s):
+        oldest_s = math.inf if is_of_state and not to_change else FRESH_S
+        if holder is not None and tokens.was_read_within(oldest_s):
             return holder
         try:
             await self.prove(tokens.refresh())
