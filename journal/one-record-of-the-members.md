@@ -25,14 +25,11 @@ Any caller also passed on its file's `--erased`.
 ## The rules
 
 - Only a machine that a change brings in enters it in the record, as it starts. With `--listen`, a replacement first proves that its listed address leads to itself.
+- A store with an empty disk [first hears the voters](bugs/an-empty-store-believed-its-file.md), and must be on [the host that was given its identity](bugs/an-edited-host-shared-an-identity.md).
 - From its file, any other store takes only what the operator has said of the present members: zones, and `--erased`. Of the callers, only `winnow stores` passes the latter on.
 - To every other node, its file only says where to ask.
 - Work on blobs counts only if four voters answer with the very record by which it was done.
-- A zone's revision is the time of the command, so the later command wins from any copy of the files. Where files of 8c64a323 give none, any store's file outranks a disk, and each store's own file decides its zone for all.
-
-## What is left
-
-A store with an empty disk that reaches no voter cannot tell itself from a new machine, so it enters its whole file. The operator has then both made the change and started an empty store with it. The old machines hand over their blobs as always.
+- Changes of a zone count [in the order in which they reach the record](bugs/a-fast-clock-fixed-a-zone.md), from any copy of the files. Where files of 8c64a323 give none, any store's file outranks a disk, and each store's own file decides its zone for all.
 
 ## What it costs
 
