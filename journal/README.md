@@ -241,6 +241,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A backup that came before any coordinator had started missed a rotation](bugs/a-backup-missed-a-fresh-rotation.md)
 - [A blob that had been given up was never looked for again, though a restore had put it back](bugs/a-restored-blob-stayed-given-up.md)
 - [An added store was whole though it took no uploads](bugs/an-added-store-was-whole-though-it-took-no-uploads.md)
+- [An archived job needed its whole id](bugs/an-archived-job-needed-its-whole-id.md)
 - [A bug that Winnow could no longer see was called fixed](bugs/a-blinded-check-said-fixed.md)
 - [A bug that came back by the same shape was never replayed](bugs/a-return-by-the-same-shape-was-never-replayed.md)
 - [A bug that came one time in three was certified as "5 of 5"](bugs/five-hits-in-fifteen-were-five-of-five.md)
@@ -260,6 +261,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A clean check closed a bug in a build that had it, or that was older than it](bugs/a-check-closed-a-bug-that-it-could-not-have-fixed.md)
 - [A clean check of the current build left a bug open, and did not say so](bugs/a-fix-in-the-current-build-was-not-recorded.md)
 - [A clean run hid a failure whose trace the farm had not taken](bugs/a-clean-run-hid-a-trace-that-was-turned-away.md)
+- [A clean run's trace outlived the retention](bugs/a-clean-runs-trace-outlived-the-retention.md)
 - [A command that had failed in the recording could fail in any way on a new build](bugs/a-failed-command-could-fail-in-any-way.md)
 - [A command that was paused took the stores for silent](bugs/a-paused-asker-took-the-stores-for-silent.md)
 - [A complaint that was too long for a message killed its sender](bugs/a-long-complaint-killed-its-sender.md)
@@ -281,6 +283,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A deleted trace blocked a true fix while a store was away](bugs/a-deleted-trace-blocked-a-true-fix-while-a-store-was-away.md)
 - [A duplicate stayed with the old bug when its job was split off](bugs/a-duplicate-stayed-behind-after-a-split.md)
 - [A failure was listed under another bug, with no word of doubt](bugs/one-bug-hides-another.md)
+- [A fast clock saved a key from its host's revocation](bugs/a-fast-clock-saved-a-key-from-revocation.md)
 - [A file of settings hid an installed package from the Action](bugs/settings-hid-an-installed-package.md)
 - [A file that a command named was left out of the build, if it was hidden or had a sign in its name](bugs/a-named-file-was-left-out-for-its-name.md)
 - [A finalizer swallowed the limit on the time of a check](bugs/a-finalizer-swallowed-the-limit-on-a-check.md)
@@ -292,6 +295,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A fuzzing run passed although it had had no input](bugs/a-run-passed-with-no-input.md)
 - [A half-started sandbox outlived its worker](bugs/a-half-started-sandbox-outlived-its-worker.md)
 - [A held answer was forgotten with its coordinator, or counted only because its machine was busy](bugs/a-held-answer-was-forgotten.md)
+- [A host that was edited by hand shared an identity](bugs/an-edited-host-shared-an-identity.md)
 - [A job could lock the builds of other jobs, which were then blamed](bugs/a-job-locked-the-builds-of-others.md)
 - [A job could stand still for over 30 s after a loss, while the only worker that could serve it rested](bugs/a-needed-worker-rests.md)
 - [A job failed if its bundle was cleared away between two replays](bugs/a-bundle-was-cleared-away-under-a-waiting-job.md)
@@ -365,6 +369,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A retention turned "still there" into "fixed", and stopped `regress`](bugs/a-retention-closed-a-bug.md)
 - [A revoked token could download for as long as its coordinator was cut off](bugs/a-revoked-token-read-from-a-cut-off-coordinator.md)
 - [A revoked token finished an upload, and got a job](bugs/a-revoked-token-finished-its-upload.md)
+- [A revoked token read at a coordinator that was cut off](bugs/a-revoked-token-read-at-a-cut-off-coordinator.md)
 - [A rival won a replayed election that had been slow in the recording (open)](bugs/a-rival-won-a-slow-election.md)
 - [A run in which the controller hung was made again until it passed](bugs/a-hang-was-run-again-until-it-passed.md)
 - [A run that took too much was excused on no evidence, or blamed on too little](bugs/a-held-run-was-excused-on-no-evidence.md)
@@ -435,6 +440,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An earlier build did not fit in a trace's header](bugs/an-earlier-build-did-not-fit-in-the-header.md)
 - [An earlier version's result of another crash was kept in place of the true one](bugs/an-earlier-versions-false-result-was-kept.md)
 - [An empty entry in PYTHONPATH showed controllers the folder of their worker](bugs/pythonpath-showed-the-workers-folder.md)
+- [An empty store believed its file](bugs/an-empty-store-believed-its-file.md)
 - [An error in one job could end a coordinator or a worker, or be met again for ever](bugs/one-jobs-error-ends-a-node.md)
 - [An invariant that raised `CancelledError` looked like a violation](bugs/a-cancelled-invariant-looked-like-a-violation.md)
 - [An invariant that was added to `rules.py` kept every fix from passing](bugs/an-added-invariant-kept-every-fix-from-passing.md)
@@ -624,6 +630,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A violation with no verdict left no trace](bugs/a-violation-with-no-verdict-left-no-trace.md)
 - [A worker deleted `scratch/` in the folder that it was given](bugs/a-worker-deleted-scratch.md)
 - [A worker's old disk counted failures twice](bugs/an-old-disk-counted-failures-twice.md)
+- [A zone that was set under a fast clock could not be corrected](bugs/a-fast-clock-fixed-a-zone.md)
 - [Ctrl-C lost a failure of `fuzz --keep-going`](bugs/ctrl-c-lost-a-failure.md)
 - [Failing traces waited for a pack, and went with the disk](bugs/failing-traces-waited-for-a-pack.md)
 - [Nothing could be revoked while the disks were nearly full](bugs/no-revocation-on-nearly-full-disks.md)

@@ -19,10 +19,11 @@ An independent reading of that release's documents and history listed these. Eac
 | Two machines that collude can forge a result, and one can hide what it finds | No fix is possible, since nothing tells a well forged log from a true one. One machine can neither certify a result nor pass a fix | [Not trusting workers](not-trusting-workers.md) |
 | One machine's key could flood the coordinators | Fixed | [Entry](bugs/one-machine-can-flood-the-bus.md) |
 | A machine's junk is never removed | Open. Each sweep that was designed would delete traces that must stay | [Entry](bugs/junk-is-never-removed.md) |
+| A clean run's trace stayed for ever if its coordinator died before its check had ended | Fixed | [Entry](bugs/a-clean-runs-trace-outlived-the-retention.md) |
 | A machine can pass its quota by one blob | Meant. Under an exact quota a failing trace never got in. The machine then owes the excess, up to two days' worth | [Entry](bugs/a-quota-kept-a-trace-out-for-ever.md) |
 | A restore brought revoked tokens back, and a pool's revoked machine joined again | Fixed. If the ledger itself is lost, nothing holds the later revocations | [Restores](bugs/a-restore-or-a-restart-undid-a-revocation.md), [pools](bugs/a-revoked-machine-of-a-pool-joined-again.md) |
-| Revoking a host misses an unused key that a fast clock has dated | Fixed for pools. Open for `winnow configure`, whose key has the same bytes as one that takes the host back later | `test_a_hosts_name_revokes_an_unused_key_that_a_fast_clock_has_dated` |
-| A revoked token reads for 30 s at a coordinator that is cut off | Open. A limit of 3 s was built and undone: a coordinator cannot tell a cut from an outage, so no trace could be fetched from the last store alive, which the fault check requires | `test_a_coordinator_that_is_cut_off_hands_out_no_trace_after_three_seconds` |
+| Revoking a host missed an unused key that a fast clock had dated | Fixed | [Entry](bugs/a-fast-clock-saved-a-key-from-revocation.md) |
+| A revoked token read for 30 s at a coordinator that was cut off | Fixed. It still sees the nodes' state there, which the operator needs in an outage that looks the same | [Entry](bugs/a-revoked-token-read-at-a-cut-off-coordinator.md) |
 | With no quorum, signing out leaves a copy of the cookie working | No fix is possible with no ledger to write to. The page answers 503, and says just that | [Signing out](signing-out.md) |
 | Writes under `shared` last, and count against no limit | Not a bug. That is all that the setting is for, and it is empty by default | [The sandbox](../docs/farm.md#the-sandbox) |
 | Where namespaces are denied, runs share their build's folders and the network | No fix is possible there. A worker refuses to run unless its operator chooses that | [The sandbox](../docs/farm.md#the-sandbox) |
@@ -36,7 +37,8 @@ An independent reading of that release's documents and history listed these. Eac
 |---|---|
 | A rotation loses nothing; no deletion from before a restore reaches what it puts back; each role's file has only its secrets; a restart forgives no quota | [Operations](../docs/operations.md) says each again. Their tests had stayed |
 | Losing the leading store stops writes for 9 s at most | Operations says it again. Writes resumed after 0.5 to 1.0 s for four killed leaders, and after 3.1 to 4.5 s for four frozen ones, on an idle farm |
-| An upgrade keeps the farm working | Not restored. The stores' protocol has changed again, so every node must stop once more. The promise always left out releases that say so |
+| An upgrade keeps the farm working | Not restored. It [cannot be kept](why-this-upgrade-stops-the-farm.md) from that release without code for its nodes, and their bugs |
+| Any id may be cut short, an archived job's too | [Restored](bugs/an-archived-job-needed-its-whole-id.md) |
 
 ## Tests that had been loosened
 

@@ -8,7 +8,7 @@
 
 **Fix.** A restore carries over both logs' revocations. A revoked host or key joins only with a newer token.
 
-Two cases cannot be told from what must be allowed. If the ledger is lost, nothing holds the later revocations. And an unused key that a fast clock dated before a host's revocation has the same bytes as one that a right clock dates after it, since `configure` makes keys without the farm. Revoking that key's identity ends it.
+If the ledger is lost, nothing holds the later revocations. A key that a fast clock had dated [was fixed later](a-fast-clock-saved-a-key-from-revocation.md).
 
 **Cost.** To take a pool's machine back needs a new token.
 

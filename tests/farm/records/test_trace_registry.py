@@ -197,6 +197,22 @@ def test_a_worker_cannot_have_another_file_deleted_by_calling_it_a_clean_run(mad
     asyncio.run(story())
 
 
+def test_a_clean_runs_trace_stays_while_its_campaign_may_still_check_it() -> None:
+    async def story() -> None:
+        frontend, storage = _frontend()
+        job = str((await frontend.submit(TRACE, "key", True, "me")).job)
+        trace = parse_trace(standin_trace(Planted(Bug(5, ()), 1.0), "look", "a clean run"))
+        data = encode_trace(replace(trace, header=replace(trace.header, made_by="fuzz")))
+        await frontend.take_clean_run(job, blob := await storage.blobs.put(data))
+        await frontend.registry.sweep(time.time() + 1)
+        assert blob in storage.contents.blobs
+        await frontend.cancel(job, "me")
+        await frontend.registry.sweep(time.time() + 1)
+        assert blob not in storage.contents.blobs
+
+    asyncio.run(story())
+
+
 def test_a_clean_runs_trace_goes_with_the_retention_though_the_stores_were_out_as_it_ended(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -258,18 +258,7 @@ def test_a_sick_machine_that_vanishes_before_its_retries_fails_no_campaign(
     assert [job.state for job in world.run(story())] == ["done"]
 
 
-@pytest.mark.parametrize(
-    "does_die",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/junk-is-never-removed.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("does_die", [False, True])
 def test_a_clean_runs_trace_comes_under_the_retention_though_its_coordinator_dies(
     monkeypatch: pytest.MonkeyPatch, does_die: bool
 ) -> None:

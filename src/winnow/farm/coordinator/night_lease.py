@@ -140,7 +140,8 @@ class NightLease:
         self._ended += run.ended
         for trace in run.clean_traces:
             self._farm.spawn(self._farm.frontend.take_clean_run(self._night_id, trace))
-        run.ended, run.clean_traces = [], []
+        run.ended = []
+        run.clean_traces.clear()
 
     async def _report(self, *, is_closed: bool) -> None:
         """Adds a report to the night's log, however long that takes."""

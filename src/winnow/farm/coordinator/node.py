@@ -324,15 +324,13 @@ class Coordinator:
     def _start_tenure(self, job_id: str, lane: Lane) -> None:
         job = self.catalog.get(job_id)
         assert job is not None
-        tenure = Tenure(job, self.catalog, self.storage.ledger, self.dispatcher, self._act)
+
+        def take(trace: str) -> None:
+            self.spawn(self.frontend.take_clean_run(job_id, trace))
+
+        tenure = Tenure(job, self.catalog, self.storage.ledger, self.dispatcher, self._act, take)
         limits = replace(self._limits, needed_kinds=self.backlog.needed_kinds_for(job))
-
-        async def keep() -> None:
-            await tenure.keep(lane, limits)
-            for trace in tenure.clean_traces:
-                self.spawn(self.frontend.take_clean_run(job_id, trace))
-
-        task = self.spawn(keep())
+        task = self.spawn(tenure.keep(lane, limits))
         self._tenures[job_id] = (tenure, task)
         task.add_done_callback(lambda _: self._tenures.pop(job_id))
 

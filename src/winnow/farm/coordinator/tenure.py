@@ -72,6 +72,7 @@ class Tenure:
         ledger: Ledger,
         dispatcher: Dispatcher,
         act: Callable[[], None],
+        take_clean_trace: Callable[[str], object],
     ) -> None:
         """`act` is called after each change, to send the dispatcher's new orders to the workers."""
         self.wake = asyncio.Event()
@@ -82,6 +83,7 @@ class Tenure:
         self._ledger = ledger
         self._dispatcher = dispatcher
         self._act = act
+        self._take_clean_trace = take_clean_trace
         self._lease: Lease | None = None
         self._is_claimed = False
         self._run: JobRun | None = None
@@ -91,11 +93,6 @@ class Tenure:
     def is_deposed(self) -> bool:
         """Whether the job was ours, and its record now names another owner or none."""
         return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
-
-    @property
-    def clean_traces(self) -> list[str]:
-        """The traces that a campaign's workers have saved only so that they could be checked."""
-        return self._run.clean_traces if isinstance(self._run, CampaignRun) else []
 
     def set_aside_if(self, job: Job, is_in_the_way: bool, is_needless: bool) -> None:
         """Makes the minimization give up its place, if it is needless or keeps other jobs waiting.
@@ -161,7 +158,9 @@ class Tenure:
     async def _run_of(self, job: Job, limits: Limits) -> JobRun:
         census = self._dispatcher.scheduler.census
         if job.campaign:
-            return CampaignRun(job, self._catalog, census, self._ledger.unix_s)
+            return CampaignRun(
+                job, self._catalog, census, self._ledger.unix_s, self._take_clean_trace
+            )
         if job.lane == "probing" and job.guessed_by:
             return GuessRun(job, census)
         return await self._resume(job, limits)

@@ -195,13 +195,21 @@ class TraceRegistry:
         for log, append in due.items():
             trace = log.removeprefix("trace.")
             # The retention may have been raised since the cursor passed this trace.
-            is_young = _is_young(_decoder.decode(append.entries[-1]), older_than_unix_s)
+            mark = _decoder.decode(append.entries[-1])
+            is_young = _is_young(mark, older_than_unix_s) or self._may_await_its_check(mark)
             if is_young or self._catalog.is_in_use(trace) or is_kept(trace):
                 in_use.append(append)
             else:
                 deleted += await self._delete(trace, append)
         self._cursor = _SweepCursor(swept, tuple(in_use))
         return deleted, len(page.appends) == SWEEP_AT_ONCE and swept == page.version
+
+    def _may_await_its_check(self, mark: Mark) -> bool:
+        """A clean run's trace is replayed on another machine before its campaign ends."""
+        if not (isinstance(mark, Saved) and mark.by.startswith("campaign ")):
+            return False
+        campaign = self._catalog.get(mark.by.removeprefix("campaign "))
+        return campaign is not None and campaign.is_open
 
     async def _delete(self, trace: str, latest: Append) -> bool:
         """Deletes a trace from the stores. It records that before and after, in case of a crash

@@ -76,9 +76,10 @@ class CampaignRun(JobRun):
         catalog: Catalog,
         census: Census,
         farm_time: Callable[[], float],
+        take_trace: Callable[[str], object],
     ) -> None:
         super().__init__(job, census)
-        self.clean_traces: list[str] = []  # with no violation, and so with no job of their own
+        self._take_trace = take_trace  # one with no violation, and so with no job of its own
         self._catalog = catalog
         self._farm_time = farm_time
         night = self._night()
@@ -215,7 +216,8 @@ class CampaignRun(JobRun):
             return super()._give_up(why, last)
         self._account.closed.add(RunOutcome(Reason.BUILD_AT_FAULT, why))
         self._note_blame(self.health.struck_on)
-        self.clean_traces += filter(None, [last.trace])
+        if last.trace:
+            self._take_trace(last.trace)
         self._answer = Fuzzed(0, log=last.trace)
         return None
 
@@ -226,7 +228,8 @@ class CampaignRun(JobRun):
             self._take_clean_shift(work, outcome)
             return True
         self._account.end_task()
-        self.clean_traces += filter(None, [outcome.log])
+        if outcome.log:
+            self._take_trace(outcome.log)
         assert self._maker is not None
         if outcome.is_undelivered:
             self._undelivered = outcome

@@ -153,7 +153,9 @@ class NightRun(JobRun):
         campaign = Campaign(self.night.plans[topology], seed, self.night.events, topology)
         job = replace(self.job, job=f"{self.job.job}-{self._begun}", campaign=campaign)
         self._begun += 1
-        run = CampaignRun(job, self._catalog, self._census, self._farm_time)
+        run = CampaignRun(
+            job, self._catalog, self._census, self._farm_time, self.clean_traces.append
+        )
         run.tell_time(self._now_s)
         return _Shift(run, self._farm_time())
 
@@ -237,7 +239,6 @@ class NightRun(JobRun):
         self._closed = summed([self._closed, account_of(record)])
         self.ended.append(EndedShift.of(record, name=task.job))
         self.has_bad_news |= bool(record.outcomes and complaint_in(record.outcomes))
-        self.clean_traces += shift.run.clean_traces
 
     def _record_of(self, shift: _Shift) -> Job:
         """The record that this shift would have if it were a job."""
