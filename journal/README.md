@@ -129,6 +129,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What was admitted of the ledger at 8c64a323](admitted-at-8c64a323-ledger.md)
 - [An identity for each store](an-identity-for-each-store.md)
 - [One record of the members](one-record-of-the-members.md)
+- [Why the upgrade from 8c64a323 stops the farm](why-this-upgrade-stops-the-farm.md)
 - [What 8c64a323 admitted about the stores, machines and tokens](admitted-at-8c64a323-stores.md)
 - [Runs of the check on five stores](runs-of-the-check-on-five-stores.md)
 - [An independent check of four of six](a-check-of-four-of-six.md)
