@@ -787,6 +787,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [A replica's last call to itself voided its crash](bugs/a-last-call-to-itself-voided-a-crash.md)
+- [`hitless` missed an outage while a command computed](bugs/hitless-missed-an-outage-during-a-command.md)
+- [`exception` missed deaths under `gather`, under uvloop and of the main thread](bugs/exception-missed-gather-uvloop-and-the-main-thread.md)
+- [A fuzz run passed with only its store upgraded](bugs/only-the-store-was-upgraded.md)
+- [An upgrade's two working folders gave wrong verdicts](bugs/an-upgrades-two-working-folders.md)
 - [Runs that were not traced were still misjudged](bugs/untraced-runs-were-still-misjudged.md)
 - [A daemon outlived a SIGKILL to all of Winnow](bugs/a-daemon-outlived-winnow.md)
 - [IPv6, multicast and abstract sockets were blamed on the controller](bugs/uncarried-traffic-was-blamed.md)

@@ -9,6 +9,8 @@ import pytest
 from tests.cli.test_commands import as_json, winnow
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.private_wiring import PrivateWiring
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.recorder import record
 from winnow.testbed.run import Run
@@ -89,6 +91,19 @@ def saved_crash(folder: Path) -> Summary:
 def test_a_call_to_a_starting_replicas_fixed_port_voids_no_violation(tmp_path: Path) -> None:
     write_target(tmp_path)
     assert crash_by_command(tmp_path, status=1) == "violated"
+
+
+def test_a_crash_counts_though_the_replicas_last_call_to_itself_is_heard_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    listens = PrivateWiring._listens
+
+    def has_not_died_since(wiring: PrivateWiring, process: ProcessId, at: tuple[str, int]) -> bool:
+        return process.machine != 0 and listens(wiring, process, at)
+
+    monkeypatch.setattr(PrivateWiring, "_listens", has_not_died_since)
+    crash(tmp_path)
+    assert saved_crash(tmp_path).inputs == 1
 
 
 def test_a_violation_with_no_verdict_keeps_its_trace_and_its_doubt(tmp_path: Path) -> None:

@@ -417,6 +417,42 @@ def test_an_outage_that_is_spent_waiting_for_the_disk_does_not_pass(tmp_path: Pa
     assert "waited for the disk" in verdict_of(run(tmp_path, target, *lines))
 
 
+def test_an_outage_counts_while_an_inputs_command_computes(tmp_path: Path) -> None:
+    empties = "lambda: [it.write(flow_mod(DELETE)) for it in writers.values()]"
+    fills = "lambda: [welcome(*it) for it in writers.items()]"
+    on = "asyncio.get_running_loop().add_signal_handler("
+    handlers = f"{on}signal.SIGUSR1, {empties}); {on}signal.SIGUSR2, {fills}); {on}"
+    reload = """import os, signal, sys, time
+os.kill(int(sys.argv[1]), signal.SIGUSR1)
+while time.process_time() < 1: pass
+os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
+    line = {"do": "run", "replica": 0, "command": ["{python}", "-c", reload, "{pid}"]}
+    target = patched(router("", 0.3), on, handlers)
+    target = replace(target, check=replace(target.check, grace_s=20))
+    assert verdict_of(run(tmp_path, target, line)) == "hitless"
+
+
+@pytest.mark.parametrize(
+    ("ending", "verdict"),
+    [
+        ("[].pop()", "the main thread of replica 0 may have died"),
+        ("try: [].pop()\n    except KeyboardInterrupt: pass", "may have died"),
+        ("try: [].pop()\n    except IndexError: traceback.print_exc()", "clean"),
+        ("os.system(f'{sys.executable} -c 1/0')", "clean"),
+    ],
+    ids=["dies", "dies in a try", "catches", "runs a script that dies"],
+)
+def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(
+    tmp_path: Path, ending: str, verdict: str
+) -> None:
+    serves = (
+        "import threading, traceback; threading.Thread(None, asyncio.run, args=[main()]).start()"
+    )
+    target = patched(router(), "asyncio.run(main())", f"{serves}; time.sleep(1)\n    {ending}")
+    target = patched(target, "asyncio.get_running_loop().add_signal_handler", "")
+    assert verdict in verdict_of(run(tmp_path, target, LINK_DOWN))
+
+
 def _beside(target: Target, helper: ProcessSpec) -> Target:
     return replace(
         target, command=(), processes=(ProcessSpec("controller", target.command), helper)

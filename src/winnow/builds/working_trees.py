@@ -74,7 +74,7 @@ def _read_outside(opened: Mapping[Path, bool], runs_folder: Path) -> dict[Path, 
         real = real_path(path)
         if not (real in written or str(real).startswith(ignored) or ".git" in real.parts):
             with suppress(OSError):
-                if real.is_file() and (repository_of(real.parent) or _is_own_code(real)):
+                if real.is_file() and (repository_of(real.parent) or is_own_code(real)):
                     read[real] = read[path] = real
     return read
 
@@ -90,7 +90,7 @@ def _is_named_as_code(path: Path) -> bool:
     return path.suffix in _CODE_SUFFIXES or ".so" in path.suffixes
 
 
-def _is_own_code(path: Path) -> bool:
+def is_own_code(path: Path) -> bool:
     """Whether a file is a program or a library, and none of the operating system's packages."""
     is_systems = str(path).startswith(_SYSTEMS_FOLDERS) and not path.is_relative_to("/usr/local")
     return not is_systems and (_is_named_as_code(path) or bool(path.stat().st_mode & stat.S_IXUSR))

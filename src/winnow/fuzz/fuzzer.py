@@ -80,7 +80,7 @@ class Fuzzer:
 
     def _burst_from(self, write: Callable[[], Sketch]) -> list[Line]:
         lines = self._play(write)
-        self._owes_upgrade &= all(line.do != _UPGRADE.do for line in lines)
+        self._owes_upgrade &= all(line.do != _UPGRADE.do or line.process for line in lines)
         return lines
 
     def _play(self, write: Callable[[], Sketch]) -> list[Line]:

@@ -25,6 +25,7 @@ from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.judging.log_watch import LogWatch
+from winnow.testbed.judging.main_threads import MainThreadWatch
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
@@ -88,6 +89,8 @@ class Deployment:
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.log_watch, self._watch_of_the_unsure = LogWatch(target), LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
+        self.command: Process | None = None  # the one that the loop is waiting for
+        self.main_threads = MainThreadWatch()
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check)
         self._build_machines(workspace)
@@ -203,6 +206,8 @@ class Deployment:
         text = f"{process.name}: {line}" if self.target.processes else line
         self.recording.add_output(self.exchange.now_us, process.machine, text)
         self.log_watch.saw(process, line)
+        if "exception" in self.target.check.invariants:
+            self.main_threads.saw(self.machines[process.machine].members[process.name], line)
         if self.log_watch.may_have_missed(line):
             self.why_blind = (
                 f"replica {process.machine} logged a line that is too long to be searched for the "
@@ -290,7 +295,8 @@ class Deployment:
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
-        if why := self.proxy.why_to_blame() or self.network.why_unfaithful or self.full_disks.doubt:
+        of_files = self.full_disks.doubt or self.workspace.folders.doubt
+        if why := self.proxy.why_to_blame() or self.network.why_unfaithful or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def restart_the_crashed(self) -> None:
@@ -307,6 +313,13 @@ class Deployment:
             member.await_end()
         self.proxy.close()
         self.clock.close()
+
+    def never_upgraded(self) -> list[str]:
+        """The names of the replicas' processes that have run only as the old build."""
+        members = [member for replica in self.replicas for member in replica.members.values()]
+        upgraded = {each.id.name for each in members if each.build is self.target}
+        owed = (it.id.name for it in members if "controller-upgrade" not in it.spec.spared)
+        return sorted({*owed} - upgraded)
 
     def leads(self, process: ProcessId) -> bool:
         """Whether a process is a leader: the master of the switches, or the latest to log that it

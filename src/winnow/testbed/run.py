@@ -377,6 +377,7 @@ class Run:
             or obstacle(Reason.BUSY_SPELL, testbed.spin_watch.doubt)
             or obstacle(Reason.NOT_READY, testbed.health.why_absent)
             or obstacle(Reason.INVARIANT_FAILED, testbed.referee.why_blind)
+            or obstacle(Reason.INPUT_FAILED, testbed.workspace.folders.why_old_code_runs)
         )
         if testbed.options.watches_out_grace and not (unjudged or self.obstacle):
             unjudged = obstacle(Reason.HANG, testbed.health.why_deadlock_is_hidden())
@@ -467,6 +468,8 @@ class Run:
             lacks.append("the new build never ran, since no `controller-upgrade` went in")
         if self._has_upgraded and not testbed.target.upgrade_from:
             lacks.append("`controller-upgrade` was only a restart, for lack of `--upgrade-from`")
+        if self.header.made_by == "fuzz":
+            lacks += (f'"{name}" never ran as the new build' for name in testbed.never_upgraded())
         if needs_input and not testbed.inputs:
             is_fuzzing = self.header.made_by == "fuzz"
             lacks.insert(0, "the run ended before its first input" if is_fuzzing else _IS_EMPTY)

@@ -14,6 +14,7 @@ What a replica's silence means is decided in health/, and what is violated in ju
 """
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from math import inf
 from pathlib import Path
 
@@ -55,7 +56,6 @@ class Testbed(Deployment):
         self.is_still = False
         self.commands: dict[str, CommandFate] = {}  # of inputs
         self.inputs = 0
-        self.command: Process | None = None  # the one that the loop is waiting for
         self.failed_commands: list[str] = []  # how each of the inputs' commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.spin_watch = SpinWatch(self.target.check.grace_s, self.recording.warn)
@@ -294,6 +294,7 @@ class Testbed(Deployment):
         wants_pid = any("{pid}" in word for word in command)
         if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
             pid = next(iter(main.pids()), None)
+        self.workspace.folders.share()
         return self._await_command(main.run(command, pid, context=context), is_overdue)
 
     def run_command_of(
@@ -302,7 +303,9 @@ class Testbed(Deployment):
         """Runs an input's command as `run_command` does, and notes how it has fared."""
         was_running = self.machines[number].is_running
         may_be_refused = is_refusable or not (self.is_whole() and self.are_all_in_service)
-        process = self.run_command(number, command)
+        is_old = any(it.build is not self.target for it in self.machines[number].members.values())
+        with self.workspace.folders.watching_a_command() if is_old else nullcontext():
+            process = self.run_command(number, command)
         if was_running or process.exit_status == 0:  # it may need a process that a fault has ended
             add_fates(self.commands, [(input_name, fate_of(process.exit_status, may_be_refused))])
         return process

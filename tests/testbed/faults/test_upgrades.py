@@ -4,19 +4,31 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.faults.routers import SETTLE, logged, router, run, target_file, verdict_of
+from tests.testbed.faults.routers import (
+    SETTLE,
+    logged,
+    patched,
+    router,
+    run,
+    target_file,
+    verdict_of,
+)
 from winnow.cli.options import load_target_with
 from winnow.fixes.comparable import comparable_build
 from winnow.fuzz.drawing import usable_weights
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.replay.driver import Replayer
+from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -114,3 +126,52 @@ def test_an_old_build_with_other_replicas_is_refused(tmp_path: Path) -> None:
     (tmp_path / "old.toml").write_text('command = ["x"]\nreplicas = 3')
     with pytest.raises(BadInputError, match=r"--upgrade-from .*different replicas and machines"):
         load_target_with(target_file(tmp_path / "new"), None, old=tmp_path / "old.toml")
+
+
+def _both_builds(start: str, **settings: Any) -> Target:
+    old, new = (
+        replace(patched(each, "HABITS = ", f"{start}\nHABITS = "), **settings)
+        for each in (router(version="old"), router())
+    )
+    return upgraded_from(old, new)
+
+
+def test_a_file_that_the_old_build_has_removed_is_gone_for_the_new_one(tmp_path: Path) -> None:
+    binds = """control = socket.create_server(name := sys.argv[1], family=socket.AF_UNIX)
+os._exit = lambda status, leave=os._exit: os.unlink(name) or leave(status)"""
+    lines = UPGRADE, SETTLE, UPGRADE | {"replica": 1}
+    assert verdict_of(run(tmp_path, _both_builds(binds, replicas=2), *lines)) == "clean"
+
+
+def test_an_upgrade_does_not_read_the_old_builds_log_again(tmp_path: Path) -> None:
+    target = _both_builds("sys.stdout = open('log', 'a', 1)", logs=("log",))
+    assert logged(run(tmp_path, target, UPGRADE)) == [(0, "old"), (0, "stop"), (0, "new")]
+
+
+def test_an_upgrade_does_not_pass_on_a_program_that_the_old_build_has_made(tmp_path: Path) -> None:
+    target = _both_builds("", prepare=("cp", "/bin/true", "rule"))
+    assert 'the program "rule" from the old one' in verdict_of(run(tmp_path, target, UPGRADE))
+
+
+def test_the_old_build_is_not_blamed_for_a_file_that_a_command_gave_only_the_new(
+    tmp_path: Path,
+) -> None:
+    reads = "signal.signal(signal.SIGHUP, lambda *_: os.path.exists('acl') or os._exit(1))"
+    target = _both_builds(reads)
+    write, reload, both = (
+        {"do": "run", "replica": 0, "command": ["sh", "-c", script]}
+        for script in ("touch acl", "kill -HUP {pid}", "touch acl; kill -HUP {pid}; sleep 1")
+    )
+    assert verdict_of(run(tmp_path, target, write, reload, UPGRADE)) == "clean"
+    with pytest.raises(ControllerError, match='has written "acl"'):
+        run(tmp_path, target, both, UPGRADE)
+    new = upgraded_from(None, target)
+    assert verdict_of(run(tmp_path, upgraded_from(new, new), both, UPGRADE)) == "clean"
+
+
+def test_the_fuzzer_owes_an_upgrade_of_every_process() -> None:
+    processes = ProcessSpec("controller", router().command), ProcessSpec("store", ("sleep", "999"))
+    build = replace(router(), command=(), processes=processes, replicas=3)
+    for seed in range(20):
+        fuzzer = Fuzzer(seed, load_topology("ring:4"), upgraded_from(build, build))
+        assert None in [it.process for it in fuzzer.owed_upgrade() if it.do == UPGRADE["do"]]

@@ -283,7 +283,11 @@ class PrivateWiring(ProcessWiring):
         """
         if self._listens(caller, called):
             return
-        number = called[1]
+        host, number = called
+        if number in self.addresses.ports_of(caller) and host in self.addresses.hosts_of(
+            caller.machine
+        ):
+            return  # it has called itself, and has closed that port or died since
         listeners = sorted(each for each in self._alive if self._listens(each, called))
         for each in listeners:
             self._find_undeclared(each)

@@ -189,9 +189,10 @@ class OutageWatch:
             return 0.0
         before, busy_s = self._cpu_s, self._busy_s
         pids = [machine.pids() for machine in self._deployment.machines]
+        pids.append(self._deployment.command.pids() if self._deployment.command else [])
         self._cpu_s = list(map(used_cpu_s, pids))
         self._busy_s = 0.0
-        used_s = [now - then for now, then in zip(self._cpu_s, before, strict=False)]
+        used_s = [max(now - then, 0.0) for now, then in zip(self._cpu_s, before, strict=False)]
         worked_s = min(max((0.0, *used_s)), busy_s)
         own_before_s = self._own_cpu_s
         self._own_cpu_s = time.process_time() + used_cpu_s(self._deployment.clock.pids)

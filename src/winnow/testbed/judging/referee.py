@@ -180,7 +180,8 @@ class Referee:
             for member in deployment.supervisor.members
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
-        doubt = next(losses, self.outages.doubt or deployment.log_watch.doubt)
+        of_threads = deployment.log_watch.doubt or deployment.main_threads.doubt
+        doubt = next(losses, self.outages.doubt or of_threads)
         return deployment.why_blind or deployment.judge.why_blind or doubt
 
     def _missing_logs(self) -> list[str]:

@@ -17,10 +17,11 @@ _DEATHS = (
     r"Exception: (?=\S{1,200} thrown from the UncaughtExceptionHandler)",  # with a full heap
     r"Exception occurred from thread .*",  # ZooKeeper's own handler
     r"Exception ignored in thread started by",  # `_thread`
-    r"Task exception was never retrieved",  # asyncio
+    r"(?:Task|_GatheringFuture) exception was never retrieved",  # asyncio
     r"Exception in callback (?:<|[\w.<>]{1,200}\()",
     r"Unhandled exception in client_connected_cb",
     r"Fatal error: protocol\.\w{1,20}\(\) call failed",
+    r"Fatal error on transport \w{1,30}(?=$|\\n)",  # uvloop
     r"hub: uncaught exception: ",  # Ryu and os-ken
     r"HubThread uncaught exception: ",
     r'/eventlet/hubs/\w{1,20}\.py\\?", line \d{1,6}, in (?:fire_timers|wait)\b',

@@ -161,7 +161,7 @@ class LogFile:
         """
         self._on_late_line, self._on_unsure_line = on_late_line, on_unsure_line
         self._deleted: set[TextSum] = set()  # the files that were gone when Winnow left them
-        self._find, self._path = find, find()
+        self.find, self._path = find, find()
         self._rotated = RotatedFiles()
         self._may_lack_a_file = False
         self._on_line = on_line
@@ -177,7 +177,7 @@ class LogFile:
         """Hands on the new lines. With `is_last`, none is left for a later look to find."""
         # What was written just before a rotation is still in the old file.
         self._drain(is_last)
-        self._path = self._find()
+        self._path = self.find()
         with suppress(OSError):
             named = self._path.stat()
             self.has_existed |= not stat.S_ISDIR(named.st_mode)

@@ -47,7 +47,7 @@ class Machine:
 
     def upgrade(self, process: str | None) -> None:
         """Makes these processes start as the target's own build from now on."""
-        self._workspace.carry_over_from_old_build()
+        self._workspace.folders.note_upgrade()
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

@@ -80,9 +80,8 @@ class Member:
     def __post_init__(self) -> None:
         seeds = self.around.options.seeds
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
-        self.logs: list[LogFile] = []  # those of the target itself come first
-        self._log_paths: set[Path] = set()
-        self._roots: dict[Path, ImageRoot] = {}  # by the {here} of each build that has an image
+        self.logs: list[LogFile] = []  # those of its present build come first
+        self._roots: dict[bool, ImageRoot] = {}  # by whether it is the old build's
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
 
@@ -91,9 +90,10 @@ class Member:
         around, here = self.around, Path(placeholders["here"])
         env = {name: expand(text, placeholders) for name, text in (build.env | spec.env).items()}
         self.build, self.spec = build, spec
-        if spec.image and here not in self._roots:
-            self._roots[here] = self.new_root(spec.image, placeholders)
-        self._root = self._roots.get(here)
+        is_old = build is not around.target
+        if spec.image and is_old not in self._roots:
+            self._roots[is_old] = self.new_root(spec.image, placeholders)
+        self._root = self._roots.get(is_old)
         place_of = self._root.place_of if self._root else self.place_of
         self.own_context = CommandContext(env, placeholders, here)
         its_own = {state.name for state in build.states}
@@ -107,17 +107,29 @@ class Member:
         ]
         # A relative path starts from the process's working folder.
         folder = Path(spec.image.folder) if spec.image else here
-        for path in (str(folder / expand(each, placeholders)) for each in spec.logs):
-            if (place := resolve(path, place_of)) not in self._log_paths:
-                self._log_paths.add(place)
-                readers = self._read_logged_line, self._read_late_line, self._read_unsure_line
-                self.logs.append(LogFile(partial(resolve, path, place_of), *readers))
-                self.logs[-1].pass_over()  # it may have come with the build
+        paths = (str(folder / expand(each, placeholders)) for each in spec.logs)
+        self._follow_logs([partial(resolve, path, place_of) for path in paths])
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
         self.readiness = ReadinessProbe(
             spec.ready, dial, partial(self.run, context=self.own_context, in_image=True)
         )
+
+    def _follow_logs(self, finders: Sequence[Callable[[], Path]]) -> None:
+        """A file that the build before has logged to is read on from where it was."""
+        earlier, self.logs = {log.find(): log for log in self.logs}, []
+        for place, find in {find(): find for find in finders}.items():
+            if not (log := earlier.pop(place, None)):
+                readers = self._read_logged_line, self._read_late_line, self._read_unsure_line
+                log = LogFile(find, *readers)
+                log.pass_over()  # it may have come with the build
+            log.find = find
+            self.logs.append(log)
+        for log in earlier.values():
+            if self.process and log.has_existed:
+                self.logs.append(log)
+            else:
+                log.close()
 
     def __str__(self) -> str:
         replica = f"replica {self.id.machine}"

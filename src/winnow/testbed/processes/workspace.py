@@ -12,10 +12,11 @@ from winnow.builds import bundles
 from winnow.builds.view import BuildView, MountNamespace
 from winnow.testbed.processes.installs import installed_folder, tree_of
 from winnow.testbed.processes.refused_names import RefusedNames
+from winnow.testbed.processes.working_folders import WorkingFolders
 from winnow.trace.own_folders import new_own_folder, remove_abandoned
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import format_topology
@@ -42,6 +43,7 @@ class Workspace:
         for bundle in target.bundles:
             resources.enter_context(bundles.hold(bundle))
         unpack_files(target, self.here)
+        self.folders = WorkingFolders(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}
@@ -73,25 +75,7 @@ class Workspace:
         }
 
     def places_of_old_build(self, old: Target) -> dict[str, str]:
-        (here := self.here / OLD_BUILDS_FOLDER).mkdir(exist_ok=True)
-        return self.places_of(old) | {"here": str(here)}
-
-    def carry_over_from_old_build(self) -> None:
-        """Links all that was made in the old build's {here} into the target's, where that has no
-        file of the same name. The replicas that are not yet upgraded go on using it.
-        """
-        old = self.here / OLD_BUILDS_FOLDER
-        shipped = {self.here / file.path for file in self._target.files}
-        shipped |= {folder for path in shipped for folder in path.parents}
-        folders = [old] if old.is_dir() else []
-        for path in (each for folder in folders for each in folder.iterdir()):
-            new = self.here / path.relative_to(old)
-            if path in shipped and path.is_dir():
-                folders.append(path)
-            elif path not in shipped and path.name != "__pycache__":  # which holds the old code
-                with suppress(FileExistsError, NotADirectoryError):
-                    new.parent.mkdir(parents=True, exist_ok=True)
-                    new.symlink_to(path)
+        return self.places_of(old) | {"here": str(self.folders.old)}
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")

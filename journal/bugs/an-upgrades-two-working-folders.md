@@ -1,0 +1,11 @@
+# An upgrade's two working folders gave wrong verdicts
+
+**How it showed.** A correct build was blamed for a link that dangled once an old replica had removed its socket, for a log that was read twice, and for missing a file that an input had written. A buggy one passed, since it ran the program that the old build's `prepare` had compiled.
+
+**Found by.** An independent check of upgrades and invariants at 3cb07e16.
+
+**Cause.** Each build has its own `{here}`, and [an earlier fix](an-upgrade-lost-what-prepare-had-made.md) only linked the old one's files into the new one's.
+
+**Fix.** Builds with equal `files` share one folder. Otherwise links go both ways, and go with their files. A log is read on by the same reader. A failure gets no verdict if an input has written a file that the old build could not see in time, and a run does not pass if `prepare` has made a program. To mount each build's files into one folder was rejected: `sed -i` then fails, and namespaces may be denied.
+
+**Test.** The last tests but one of `tests/testbed/faults/test_upgrades.py`, from `test_a_file_that_the_old_build_has_removed_is_gone_for_the_new_one` on.

@@ -1,0 +1,109 @@
+"""Makes the working folders of an upgrade's two builds behave as one.
+
+Each build needs its own files under the same names, so each has a {here} unless those are equal.
+All else that is made in one folder gets a link in the other, before each command and upgrade. Where
+that is not enough, the run gets no verdict.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from winnow.builds.working_trees import is_own_code
+from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
+
+_NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
+
+
+class WorkingFolders:
+    def __init__(self, target: Target, here: Path) -> None:
+        self._old_build = old = target.old_build
+        self._new = self.old = here
+        its_files = {it for it in target.files if not it.path.startswith(f"{OLD_BUILDS_FOLDER}/")}
+        if old and {*old.files} != its_files:
+            self.old = here / OLD_BUILDS_FOLDER
+            self.old.mkdir(exist_ok=True)
+        files = {here / file.path for file in target.files} if old else set()
+        self._shipped = files | {folder for path in files for folder in path.parents}
+        self._links: dict[Path, Path] = {}  # those that Winnow has made, with where each leads
+        self._before_command: dict[Path, int] | None = None
+        self._missed = self._prepared_program = ""
+        self.why_old_code_runs = ""
+
+    def note_prepared(self) -> None:
+        """Looks for a program that the old build's `prepare` has made. No upgrade makes it anew."""
+        run = self._new.parent
+        folders = (self.old, *run.glob("state-*"), *run.glob("data-*")) if self._old_build else ()
+        for path in (each for folder in folders for each in folder.rglob("*")):
+            is_made = not (
+                path in self._shipped or path.is_symlink() or "__pycache__" in path.parts
+            )
+            if is_made and path.is_file() and is_own_code(path):
+                self._prepared_program = path.name
+
+    def note_upgrade(self) -> None:
+        self.share()
+        if self._prepared_program:
+            self.why_old_code_runs = (
+                f'the new build got the program "{self._prepared_program}" from the old one\'s '
+                "`prepare` (make it in `install`)"
+            )
+
+    def share(self) -> None:
+        for link, path in list(self._links.items()):
+            if not link.is_symlink() or not os.path.lexists(path):
+                del self._links[link]
+                if link.is_symlink():
+                    link.unlink(missing_ok=True)
+        for one, other in ((self.old, self._new), (self._new, self.old)):
+            for path in {*self._entries_of(one)} - self._shipped:
+                link = other / path.relative_to(one)
+                with suppress(FileExistsError, NotADirectoryError):
+                    link.parent.mkdir(parents=True, exist_ok=True)
+                    link.symlink_to(path)
+                    self._links[link] = path
+
+    def _entries_of(self, top: Path) -> Iterator[Path]:
+        """All in one build's shipped folders, but for those folders and Winnow's links."""
+        folders = [top] if self.old != self._new else []
+        for path in (each for folder in folders for each in folder.glob("*")):
+            if path.name in _NEVER_SHARED or path in self._links:
+                continue
+            if path in self._shipped and path.is_dir():
+                folders.append(path)
+            else:
+                yield path
+
+    @contextmanager
+    def watching_a_command(self) -> Iterator[None]:
+        """For an input's command at a machine that still runs the old build."""
+        self.share()
+        self._before_command = self._versions()
+        try:
+            yield
+        finally:
+            self._missed, self._before_command = self._missed_file(), None
+            self.share()
+
+    def _versions(self) -> dict[Path, int]:
+        versions = {}
+        for path in self._entries_of(self._new):
+            with suppress(OSError):
+                status = path.lstat()  # the old build sees edits of a linked file
+                versions[path] = status.st_mtime_ns if path in self._shipped else 0
+        return versions | {link: 0 for link in self._links if not link.is_symlink()}
+
+    def _missed_file(self) -> str:
+        before = self._before_command
+        changes = () if before is None else before.items() ^ self._versions().items()
+        return self._missed or min((path.name for path, _ in changes), default="")
+
+    @property
+    def doubt(self) -> str:
+        """Says so if the old build may have failed only because it has a folder of its own."""
+        name = self._missed_file()
+        return name and (
+            f'a command has written "{name}" in the new build\'s {{here}}, where the old build did '
+            "not see it in time (keep that file in {state_dir})"
+        )
