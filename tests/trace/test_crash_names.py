@@ -24,6 +24,11 @@ from winnow.trace.violation import Violation, Witness
 WITH_A_RANDOM_WORD = [
     "ERROR request WORD failed\nno route",
     "no route for request WORD",
+    "serving request WORD\nno route",
+    python("react", "KeyError: 3") + "\nINFO:root:state dumped as WORD",
+    python("react", "KeyError: 3") + '\n{"level":"info","msg":"state dumped as WORD"}',
+    "no route\nINFO:root:state dumped as WORD",
+    "WARNING:root:metrics error, request WORD will be retried\nno route",
     python("react", "LookupError: no session WORD"),
     '{"level":"fatal","event":"WORD","msg":"no route"}',
     '{"level":"fatal","text":"no route","ctx":"request WORD"}',

@@ -24,10 +24,12 @@ from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, Nu
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.replay.elsewhere import Diagnosing, ends_as_recorded
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
+from winnow.trace.crash_names import with_remarks
 from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
+from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import rounds_in, undoing_of
 from winnow.trace.scenarios.selecting import renamed_line
@@ -173,9 +175,18 @@ def verify_trace(result: Trace) -> Certificate:
 
 def check_recorded_crash(checked: Verified) -> None:
     """Raises CertificateError if the certificate has only an older version's name for the recorded
-    crash, and that leaves out the error by which its replays' crashes are known today.
+    crash, and that leaves out the error by which its replays' crashes are known today. So it does
+    if such a version has counted crashes whose last lines are not the recorded ones.
     """
-    recorded = checked.certificate.original.violation.witnesses[0]
+    violation = checked.certificate.original.violation
+    recorded = violation.witnesses[0]
+    hits = (it.number for it in checked.certificate.attempts if it.attempt.outcome == "reproduced")
+    ends = (checked.logs[number].summary.violation for number in hits)
+    _require(
+        sum(same_violation(violation, with_remarks(it)) for it in ends if it) >= HITS_TO_CERTIFY,
+        "an earlier version has counted crashes whose last lines are not the recorded ones "
+        "(it still replays, and `winnow minimize` certifies its original anew)",
+    )
     endings = (log.summary.violation for log in checked.logs.values())
     for seen in (each.witnesses[0] for each in endings if each and each.invariant == "crash"):
         if seen.last_words and not recorded.last_words and seen.place == recorded.place:

@@ -17,6 +17,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.crash_remarks import CrashRemarks
 from winnow.trace.crash_names import starred_words, templates_between, with_noise
 from winnow.trace.sameness import same_violation
 from winnow.trace.violation import Violation
@@ -33,10 +34,16 @@ RunOnce = Callable[[Subsequence | None, Path | None], Attempt]
 class CrashNoise:
     """Remembers what the replays of one trace have shown, so that few need to be repeated."""
 
-    def __init__(self, recorded: Violation | None, files: Sequence[bytes] = ()) -> None:
+    def __init__(
+        self,
+        recorded: Violation | None,
+        files: Sequence[bytes] = (),
+        remarks: CrashRemarks | None = None,
+    ) -> None:
         """`files` has the contents of the recorded build's files."""
         self._recorded = recorded
         self._files = files
+        self._remarks = remarks
         self.may_repeat: Callable[[], bool] = lambda: True  # it is asked before each repetition
         words = recorded and recorded.witnesses[0].last_words
         noted = words.noise if words else ()
@@ -49,6 +56,7 @@ class CrashNoise:
 
     def marked(self, violation: Violation) -> Violation:
         """Notes in the violation of the run that is under way which of its words are noise."""
+        violation = self._remarks.marked(violation) if self._remarks else violation
         is_new = self._said.isdisjoint(starred_words(violation.witnesses[0], self._assumed))
         return _with_noise(violation, self._assumed if is_new else ())
 
@@ -59,6 +67,8 @@ class CrashNoise:
         identity = None if inputs is None else inputs.identity()
         self._assumed, self._said = self._proven.get(identity, ((), set()))
         first = run(inputs, log)
+        if first.outcome == "missed" and self._finds_remarks(first.violation, inputs):
+            first = run(inputs, log) if self.may_repeat() else first
         if first.violation:
             self._said |= starred_words(first.violation.witnesses[0], self._assumed)
         seen = first.violation if first.outcome == "missed" else None
@@ -82,6 +92,25 @@ class CrashNoise:
         finally:
             if other_log:
                 other_log.unlink(missing_ok=True)
+
+    def _finds_remarks(self, seen: Violation | None, inputs: Subsequence | None) -> bool:
+        """Whether further runs show that mere remarks kept this from being the recorded crash."""
+        recorded, remarks = self._recorded, self._remarks
+        if not (recorded and remarks and seen):
+            return False
+
+        def may_hit(violation: Violation) -> bool:
+            return same_violation(recorded, violation) or bool(self._supposed_for(violation))
+
+        if may_hit(seen) or not may_hit(remarks.marked(seen, at_best=True)):
+            return False
+        for each in remarks.untried(seen, inputs):
+            if not self.may_repeat():
+                break
+            remarks.try_out(each)
+            if may_hit(remarks.marked(seen)):
+                return True
+        return False
 
     def _supposed_for(self, seen: Violation) -> Templates:
         """The noise that would make this the recorded crash, unless that has been ruled out."""

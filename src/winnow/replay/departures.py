@@ -6,6 +6,7 @@ from winnow.replay.graph import START
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.words import describe_cue, describe_event
 from winnow.testbed.gate.gate import Gate
+from winnow.trace.crashes import unshared_lines
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
@@ -28,6 +29,9 @@ def explain_miss(plan: ReplayPlan, gate: Gate, other: Violation | None) -> str:
     ]
     texts = [f"{_name(plan, index)} {what}" for index, what in sorted(departures)]
     parts = [f"another violation came: {describe_violation(other)}"] if other else []
+    recorded = plan.violation
+    if recorded and other and (lines := unshared_lines(recorded.witnesses[0], other.witnesses[0])):
+        parts.append(f'only one of the two crashes said "{lines[0]}" (see `crash_name`)')
     if texts:
         parts.append(f"the run first left the recording when {texts[0]}")
     if len(texts) > 1:

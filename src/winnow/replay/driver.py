@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.crash_noise import CrashNoise
+from winnow.replay.crash_remarks import CrashRemarks
 from winnow.replay.derive.planner import Planner
 from winnow.replay.elsewhere import RecordedMistake
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
@@ -101,10 +102,13 @@ class Replayer:
         self._target = target or recorded
         self._must_upgrade = bool(self._target.upgrade_from) and self._target is not recorded
         self._options = options
-        self.noise = CrashNoise(trace.summary.violation, [it.content for it in recorded.files])
         self._mistake = RecordedMistake(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
+        violation, remarks = trace.summary.violation, None
+        if violation and violation.invariant == "crash":
+            remarks = CrashRemarks(violation, self.planner.numbers, self._lived_through)
+        self.noise = CrashNoise(violation, [it.content for it in recorded.files], remarks)
 
     def attempt(
         self,
@@ -144,6 +148,11 @@ class Replayer:
         is_recorded_build = self._target == self._trace.header.target
         return is_real_time and self._may_trace and is_recorded_build and not was_traced
 
+    def _lived_through(self, subsequence: Subsequence) -> set[str]:
+        survived: set[str] = set()
+        self._attempt(subsequence, None, False, False, survived)
+        return survived
+
     def _attempt(
         self,
         subsequence: Subsequence | None,
@@ -151,7 +160,9 @@ class Replayer:
         real_time: bool,
         has_rival: bool,
         is_traced: bool = False,
+        survived: set[str] | None = None,
     ) -> Attempt:
+        """Adds to `survived` a hash of each line after which the controller has lived on."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
         asked, plan = subsequence, self._plan_for(subsequence)
         # A whole replay watches for all of `grace`, in case a build only delays the violation.
@@ -189,6 +200,7 @@ class Replayer:
 
         roles = Roles(self._target.replicas, leader, leaders)
         gate = Gate(roles.number_of, self._target.check.grace_s)
+        said: set[str] = set()
         planned_s, unmade, player = time.monotonic(), attempt, None
         try:
             with (
@@ -203,6 +215,7 @@ class Replayer:
                     player.has_had_enough = enough_marker(log).exists
                 try:
                     player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
+                    said = set() if survived is None else player.lived_through()
                 except StartError:
                     if plan.is_neighbour or not run.testbed.clock.has_misled:
                         raise
@@ -255,7 +268,7 @@ class Replayer:
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError:
-            return self._attempt(asked, log, True, has_rival)
+            return self._attempt(asked, log, True, has_rival, survived)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)
@@ -263,6 +276,8 @@ class Replayer:
             if player and not isinstance(error, StartError):
                 seen = seen or run.violation
             return replace(attempt, cause=error.reason, doubted_violation=seen)
+        if survived is not None and attempt.outcome == "missed":
+            survived |= said
         return attempt
 
     def _unless_unfair(self, attempt: Attempt, records: list[Record]) -> Attempt:

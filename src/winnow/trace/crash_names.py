@@ -26,7 +26,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from winnow.trace.crashes import digest_of, is_same_crash
-from winnow.trace.violation import NAMED_BY_WORDS, LastWords, Witness, Words
+from winnow.trace.violation import NAMED_BY_WORDS, LastWords, Violation, Witness, Words
 
 _ANY_WORD = "*"
 _WORD = re.compile(r"([\w#*:./-]+)")
@@ -109,6 +109,16 @@ def with_noise(witness: Witness, templates: Iterable[str]) -> Witness:
         for line in _fitting(template, lines):
             place = place.replace(line, template)
     return replace(witness, place=place, last_words=replace(words, noise=noise))
+
+
+def with_remarks(violation: Violation, digests: Iterable[str] = ()) -> Violation:
+    """Notes in a crash which lines, by their hashes, the controller is known to live through."""
+    first, *others = violation.witnesses
+    if violation.invariant != "crash" or not first.last_words:
+        return violation
+    noted = (first.last_words.remarks or "").split()
+    words = replace(first.last_words, remarks=" ".join(sorted({*noted, *digests})))
+    return replace(violation, witnesses=(replace(first, last_words=words), *others))
 
 
 def _words_of(witness: Witness) -> LastWords:

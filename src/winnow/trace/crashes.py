@@ -15,27 +15,26 @@ the source are left out too, since they move from one build to the next. A line 
 key=value pairs is *unfolded*: it is known by its message, and by any stack that it quotes.
 
 A process that ends by its own choice may give its reason in a plain line, as Go's `log.Fatal` and
-Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. It
-cannot be told from a line that is there by chance, so not every such line has to come back. But two
-crashes are different if *each* ends with something new that the other never said:
+Python's `sys.exit` do. That line may follow a harmless report, and a farewell may follow it. No
+wording tells it from a mere remark, so each crash must have said every *new line* of the other:
 
     link fault at switch 7       link fault at switch 7       heard from a peer
     no route to the gateway      the lease went backwards     no route to the gateway
     shutting down                shutting down                shutting down
 
-The first and the third are one crash, and the second is another. Where no report names them, two
-crashes also differ if their very last lines are new and differ, since a process may survive what
-another has died of. And if such a line ends the recording, a replay must at least have said it.
-That holds too for the line before it, if the last may be a mere farewell, as "shutting down" is.
+These are three crashes, until a run shows that the controller lives on after "link fault" and
+"heard from a peer" (replay/crash_remarks.py). Those are then *remarks*, and the first and the third
+crash are one. Where no report names them, two crashes also differ if their very last lines are new
+and differ, since a process may survive what another has died of.
 """
 
 import re
 import zlib
 from bisect import bisect
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain, dropwhile, islice
+from itertools import accumulate, chain
 from os.path import commonprefix
 
 from msgspec.structs import astuple, replace
@@ -60,23 +59,8 @@ _FATAL = re.compile(
 )
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
-_WARNING = re.compile(r"""\bWARN(?:ING)?\b|\blevel"?[=:] ?"?warn|^W\d{4} """)
-_REMARK = re.compile(r"\b(?:info|debug|trace|notice)\b", re.IGNORECASE)
-# It only says that the process ends, perhaps after a level or the program's name.
-_FAREWELL = re.compile(
-    r"\W*(?:\w+\W+){0,2}(?:good-?bye|bye|exit(?:ing|ed)?|shut(?:ting)? ?down|giving up|"
-    r"(?:cannot|unable to) (?:continue|go on|proceed|recover)|"
-    r"(?:terminat|stopp|abort|quitt)(?:ing|ed))(?: now| complete| with (?:status|code))?\W*",
-    re.IGNORECASE,
-)
-_TROUBLE = re.compile(
-    r"\b(?:no|not|cannot|unable|invalid|unknown|unexpected|missing|bad|too|out of)\b|error|fail|"
-    r"corrupt|broken|lost|refused|denied|mismatch|overflow|conflict|inconsisten|timed? ?out",
-    re.IGNORECASE,
-)
-_PATH = re.compile(r"(?<=[ =])/\w+/[\w:./-]*")
-# What `mkstemp` and its like put after the stem of a name, as in "dump-qhzkwa" or "tmpqhzkwa".
-_RANDOM_PART = re.compile(r"(?:(?<=tmp)|(?<=\w[-._]))[A-Za-z_]{6,}")
+# Such a file's name is masked if it has a digit, and may lack one only by chance.
+_TEMPORARY_FILE = re.compile(r"(?<=[ =])(?:/var)?/tmp/[\w:./-]*")
 _ABORTED = "signal 6"
 # Python's exception groups draw a box round their tracebacks.
 _BOX = re.compile(r"^ +(?:\| ?|\+[-+ \d]*$|\+ (?=Exception Group))")
@@ -103,9 +87,10 @@ _FIELD = re.compile(
     r"""(?<![\w@.])([\w@.]+)(?:": ?|=)(?:"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)')"""
 )
 _MESSAGE_KEY = re.compile(r"(?i:msg|\S*message|err|error|event|exception|exc_type|exc_value)")
-# Such as "   412 CRITICAL ..." or "  INFO ...", whose first column has a fixed width.
+# Such as "   412 no route" or "  INFO ...", whose first column has a fixed width.
 _PADDED = re.compile(
     r" +(?:[\d.:,-]+\w{0,2} +){0,2}\[?(?:DEBUG|INFO|WARN(?:ING)?|ERROR|CRITICAL|FATAL)\b"
+    r"| +\d[\d.]* +[A-Za-z]+ [A-Za-z]"
 )
 _VALUE = re.compile(
     r"""'[^']*'|"[^"]*"|(?<![\w:./-])[\w:./-]*\d[\w:./-]*|\b(?:[AP]M|"""
@@ -177,7 +162,14 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     """
     reading = _read(_entries_of(log), len(log), kind, stale_lines)
     folded = _read(_entries_of(log, unfolds=False), len(log), kind, stale_lines).last_words
-    return Reading(_with_folded(reading.last_words, folded), reading.error, reading.at)
+    words = replace(_with_folded(reading.last_words, folded), remarks="")
+    return Reading(words, reading.error, reading.at)
+
+
+def digests_in(log: Sequence[str]) -> set[str]:
+    """A short hash of each line, by either way of reading it."""
+    names = {each.name for unfolds in (True, False) for each in _entries_of(log, unfolds)}
+    return set(map(digest_of, names))
 
 
 def _with_folded(words: LastWords, folded: LastWords) -> LastWords:
@@ -208,7 +200,7 @@ def _read(entries: Sequence[_LogEntry], lines: int, kind: str, stale_lines: int)
 
 def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines: int) -> LastWords:
     """Adds the lines that may be the reason why the process ended. They are near the log's end,
-    follow the latest inputs and the last stack, and were said only once.
+    follow the latest inputs and the last stack, and were not said before those inputs.
     """
     names = [each.name for each in entries]
     times_said = Counter(reversed(names))  # the latest first
@@ -216,23 +208,26 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
     # With no report to go by, the complaint may lie deep, since C flushes `stdout` only after it.
     depth = _ENTRIES_SEARCHED if _has_fresh_report(words) else len(remembered)
     near_the_end = set(remembered[:depth])
+    stale = {name for entry, name in zip(entries, names, strict=True) if entry.at < stale_lines}
     new_lines: dict[str, str] = {}  # each as it was printed, by its name
     for entry, name in zip(reversed(entries), reversed(names), strict=True):
         if entry.at < stale_lines or entry.function or name not in near_the_end:
             break
         # A line that calls itself unimportant counts only if nothing new came after it.
-        if times_said[name] == 1 and not (new_lines and _LOW_LEVEL.search(entry.line)):
+        if name not in stale and not (new_lines and _LOW_LEVEL.search(entry.line)):
             new_lines[name] = entry.line
     # It is never empty, so that silence can be told from an older trace, which did not note it.
     said = " ".join(map(digest_of, remembered or [""]))
-    fresh = {name for entry, name in zip(entries, names, strict=True) if entry.at >= stale_lines}
-    buried = sorted(name for name in fresh.difference(remembered) if times_said[name] == 1)
+    deeper = times_said.keys() - stale - set(remembered)
+    buried = sorted(name for name in deeper if times_said[name] == 1)
     if buried and not _has_fresh_report(words):
         words = replace(words, buried=digest_of(";".join(buried)))
     if not new_lines:
         return replace(words, said=said)
     has_company = len(new_lines.keys() & remembered[:_ENTRIES_SEARCHED]) > 1
-    loose = tuple(_loose_among(new_lines, _has_fresh_report(words) or has_company))
+    last, printed = next(iter(new_lines.items()))
+    is_an_aside = _LOW_LEVEL.search(printed) and (_has_fresh_report(words) or has_company)
+    loose = (last,) if is_an_aside or times_said[last] > 1 else ()
     return replace(words, new_lines=tuple(new_lines), loose_lines=loose, said=said)
 
 
@@ -241,19 +236,6 @@ def _remembered(names: list[str]) -> list[str]:
     sizes = (len(each.encode(errors="replace")) + 1 for each in names[:_MOST_LINES_REMEMBERED])
     count = bisect(list(accumulate(sizes)), _BUFFER_BYTES) + 1
     return names[: max(count, _LEAST_LINES_REMEMBERED)]
-
-
-def _loose_among(new_lines: Mapping[str, str], has_another_cause: bool) -> Iterator[str]:
-    """The new lines that look harmless. Each may hold a random name, which no mask finds."""
-    (last_name, last_line), *earlier = new_lines.items()
-    # The last line is most likely the complaint, and surely so if there is nothing else.
-    if _LOW_LEVEL.search(last_line) and has_another_cause:
-        yield last_name
-    yield from (name for name, line in earlier if _WARNING.search(line) or not _sounds_grave(name))
-
-
-def _sounds_grave(line: str) -> bool:
-    return bool(_ERROR.search(line) or _FATAL.search(line))
 
 
 def _has_fresh_report(words: Words) -> bool:
@@ -356,18 +338,50 @@ def is_same_crash(recorded: Witness, seen: Witness) -> bool:
     if not (recorded.last_words and seen.last_words) and recorded.place == seen.place:
         return True  # all that is known of a crash that an older Winnow named
     then, now = _words_of(recorded), _words_of(seen)
-    folded = _folded(then), _folded(now)
-    if not (then.is_unfolded and now.is_unfolded):
-        return not _lacks_the_complaint(*folded) and _are_alike(*folded)
-    # A trace that was read anew may have its new lines only as they were first read.
-    was_read_anew = any(_folded(each).said and not each.said for each in (then, now))
-    if _lacks_the_complaint(*(folded if was_read_anew else (then, now))):
+    # An earlier version looked for no remarks, so only `winnow verify` asks this of its replays.
+    if now.remarks is not None and unshared_lines(recorded, seen):
         return False
+    return all(_are_alike(*each) for each in _readings_of(then, now))
+
+
+def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
+    """The new lines of either crash that the other never said, and that are no known remarks."""
+    then, now = _words_of(recorded), _words_of(seen)
+    remarks = f"{then.remarks or ''} {now.remarks or ''}"
+
+    def news(one: Words, other: Words) -> list[str]:
+        return _unsaid_by(other, one.new_lines, remarks) if other.said else []
+
+    (old, new), *others = _readings_of(then, now)
+    lacking, added = news(old, new), news(new, old)
+    if then.remarks is None:  # an earlier version may have read less of the recording's log
+        added = news(_folded(now), _folded(then))
+    for old, new in others:
+        if news(new, old):
+            lacking += news(old, new)
+    return lacking + added
+
+
+def _unsaid_by(words: Words, lines: Iterable[str], remarks: str) -> list[str]:
+    known = {*words.said.split(), *remarks.split()}
+    endings = {_TEMPORARY_FILE.sub("#", line) for line in words.new_lines}
+    unknown = (line for line in lines if digest_of(line) not in known)
+    return [line for line in unknown if _TEMPORARY_FILE.sub("#", line) not in endings]
+
+
+def _readings_of(then: LastWords, now: LastWords) -> list[tuple[Words, Words]]:
+    """The ways of reading two crashes in which they must agree, the fullest first."""
+    unfolded, folded = (then, now), (_folded(then), _folded(now))
+    if not (then.is_unfolded and now.is_unfolded):
+        return [folded]
+    # A trace that was read anew may have its new lines only as they were first read.
+    if any(_folded(each).said and not each.said for each in unfolded):
+        return [folded, unfolded]
     # Unfolding reads more of some lines and less of others, so the crashes must agree either way.
     # But a line may be padded in one log, and fill its column in the other.
-    forms = {_ending(each) == _ending(_folded(each)) for each in (then, now)}
-    is_padded_in_one = len(forms) > 1 and _ending(then) == _ending(now) and not was_read_anew
-    return _are_alike(then, now) and (is_padded_in_one or _are_alike(*folded))
+    forms = {_ending(each) == _ending(_folded(each)) for each in unfolded}
+    is_padded_in_one = len(forms) > 1 and _ending(then) == _ending(now)
+    return [unfolded] if is_padded_in_one else [unfolded, folded]
 
 
 def _ending(words: Words) -> tuple[str, tuple[str, ...]]:
@@ -378,7 +392,7 @@ def _are_alike(then: Words, now: Words) -> bool:
     less, more = sorted((then, now), key=lambda each: len(_bare(each)))
     if less.process != more.process:
         return False
-    if _has_news_for(less, more) and _has_news_for(more, less):
+    if then.buried not in ("", now.buried) and now.new_lines == then.new_lines != ():
         return False
     if len({_plain_complaint(less), _plain_complaint(more)} - {""}) > 1:
         return False
@@ -391,78 +405,12 @@ def _folded(words: LastWords) -> Words:
     return replace(words.folded, process=words.process) if words.folded else words
 
 
-def _lacks_the_complaint(recorded: Words, seen: Words) -> bool:
-    """Whether a replay never said the plain line with which the recording ended, farewells aside.
-
-    The converse proves nothing, since a short replay says most of its lines for the first time.
-    """
-    if not (recorded.new_lines and seen.said):
-        return False
-    if recorded.new_lines == seen.new_lines and recorded.buried not in ("", seen.buried):
-        return True
-    if _has_news_for(replace(recorded, new_lines=_before_the_farewell(recorded)), seen):
-        return True
-    last = "" if _LOW_LEVEL.search(recorded.new_lines[0]) else _plain_complaint(recorded)
-    return last not in seen.said
-
-
-def _before_the_farewell(words: Words) -> tuple[str, ...]:
-    """The new line that is the complaint if the last ones only say goodbye, or nothing.
-
-    A farewell may have any words, so a last line is taken for one unless it sounds like trouble.
-    """
-    last, *earlier = words.new_lines
-    if (_has_fresh_report(words) or _TROUBLE.search(last)) and not _FAREWELL.fullmatch(last):
-        return ()
-    before = islice(dropwhile(_FAREWELL.fullmatch, earlier), 1)
-    return tuple(line for line in before if not _REMARK.search(line))
-
-
-def _has_news_for(one: Words, other: Words) -> bool:
-    """Whether one crash ends with a line that the other never said."""
-    return any(
-        digest_of(line) not in other.said and not _has_another_random_name(line, one, other)
-        for line in one.new_lines
-    )
-
-
-def _has_another_random_name(line: str, one: Words, other: Words) -> bool:
-    """Whether the other crash has this line too, but for a name that may have been made up.
-
-    In a line that looks harmless in both, that may be any one word. After a report, a line may also
-    say in which temporary file the process has left its state.
-    """
-    if line in one.loose_lines and any(_differ_in_a_word(line, it) for it in other.loose_lines):
-        return True
-    may_name_a_dump = _has_fresh_report(one) and not _sounds_grave(line)
-    return may_name_a_dump and any(_differ_in_a_temporary_file(line, it) for it in other.new_lines)
-
-
-def _differ_in_a_temporary_file(one: str, other: str) -> bool:
-    def blanked(path: re.Match[str]) -> str:
-        return _RANDOM_PART.sub(lambda part: "?" * len(part[0]), path[0])
-
-    def masked(path: re.Match[str]) -> str:  # as it is anyway, if it happens to have a digit
-        return "#" if _RANDOM_PART.search(path[0]) else path[0]
-
-    return _differ_in_a_word(one, other) and (
-        _PATH.sub(blanked, one) == _PATH.sub(blanked, other)
-        or _PATH.sub(masked, one) == other
-        or _PATH.sub(masked, other) == one
-    )
-
-
 def _plain_complaint(words: Words) -> str:
     """The hash of the log's very last line, if that is new and is the best guess at the cause."""
     if _has_fresh_report(words) or not words.new_lines or words.new_lines[0] in words.loose_lines:
         return ""
     digest = digest_of(words.new_lines[0])
     return digest if words.said.startswith(digest) else ""
-
-
-def _differ_in_a_word(one: str, other: str) -> bool:
-    words, others = one.split(), other.split()
-    return len(words) == len(others) > 1 and sum(map(str.__ne__, words, others)) == 1
 
 
 def _words_of(witness: Witness) -> LastWords:

@@ -25,7 +25,7 @@ class Words(Struct, frozen=True, omit_defaults=True):
     # If it chose to end: the last lines that it had never said before, masked, the latest first.
     new_lines: tuple[str, ...] = ()
     said: str = ""  # if so, a short hash of each different line near its log's end, likewise
-    loose_lines: tuple[str, ...] = ()  # the new lines that look harmless, and may differ in a word
+    loose_lines: tuple[str, ...] = ()  # the new lines that cannot name the crash by coming last
     buried: str = ""  # one hash of all the new lines that lie too deep to be among those
 
 
@@ -38,6 +38,8 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     folded: Words | None = None  # what it would have read, if that differs
     declared: str | None = None  # its name by the target's `crash_name`; "" if no line matched that
     noise: tuple[str, ...] = ()  # its lines with a star for each word that is known to be random
+    # A hash of each line that the controller is known to live through. An earlier version has None.
+    remarks: str | None = None
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

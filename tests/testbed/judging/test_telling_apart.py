@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.judging.test_logged_violations import died, judged
-from tests.testbed.processes.test_crash import crash, loaded, python
+from tests.testbed.processes.test_crash import crash, is_same_but_for_remarks, loaded, python
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.trace.crash_names import templates_between, with_noise
@@ -121,41 +121,50 @@ def test_a_crash_that_lacks_the_complaint_before_an_unusual_farewell_is_another(
     farewell: str,
 ) -> None:
     recorded = crash(f"heard from a peer\nno route\n{farewell}")
-    assert not are_one(recorded, crash(farewell))
-    assert are_one(recorded, crash(f"no route\n{farewell}"))
+    assert not is_same_but_for_remarks(recorded, crash(farewell))
+    assert is_same_but_for_remarks(recorded, crash(f"no route\n{farewell}"))
 
 
 @pytest.mark.parametrize("end", ["the lease went backwards\nshutting down", "the table is corrupt"])
 def test_a_chance_remark_before_the_complaint_need_not_come_back(end: str) -> None:
-    assert are_one(crash(f"heard from a peer\n{end}"), crash(end))
+    assert is_same_but_for_remarks(crash(f"heard from a peer\n{end}"), crash(end))
 
 
-@pytest.mark.xfail(reason="it reads like a farewell", raises=AssertionError, strict=True)
 def test_a_chance_remark_before_a_mildly_worded_last_line_need_not_come_back() -> None:
     complaint = "the lease went backwards"
-    assert are_one(crash(f"heard from a peer\n{complaint}"), crash(complaint))
+    assert is_same_but_for_remarks(crash(f"heard from a peer\n{complaint}"), crash(complaint))
 
 
-@pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="it reads like a complaint", raises=AssertionError, strict=True)
+def test_a_crash_comes_back_without_a_remark_that_is_never_made_again() -> None:
+    assert are_one(crash("heard from a peer\nno route"), crash("no route"))
+
+
 def test_a_crash_that_lacks_the_first_of_two_complaints_is_another() -> None:
     assert not are_one(crash("no route\nthe daemon has failed"), crash("the daemon has failed"))
 
 
-@pytest.mark.xfail(reason="it reads like the complaint", raises=AssertionError, strict=True)
 def test_a_crash_that_lacks_the_complaint_before_two_farewells_is_another() -> None:
     farewells = "closed the store\ngoodbye"
     assert not are_one(crash(f"no route\n{farewells}"), crash(farewells))
 
 
-@pytest.mark.xfail(reason="it looks like harmless noise", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("recorded", "seen"),
     [
         ("", "the lease went backwards"),
         [python("f", "OSError") + f"\ncannot load /etc/old-{it}" for it in ("routes", "leases")],
         ("   412 no route", "   412 the lease went backwards"),
+        ("cannot read\nthe daemon has failed", "cannot send\nthe daemon has failed"),
+        ("no route\n" * 2, "the lease went backwards\n" * 2),
     ],
-    ids=["a silent recording", "like temporary files", "padded, no level"],
+    ids=[
+        "a silent recording",
+        "like temporary files",
+        "padded, no level",
+        "one word",
+        "logged twice",
+    ],
 )
 def test_a_complaint_that_looks_like_noise_still_makes_another_crash(
     recorded: str, seen: str

@@ -1,0 +1,15 @@
+# A crash's complaint was known by how it sounded
+
+**How it showed.** A recording ended with "no route" and "the daemon has failed". A result that ended with the second line alone was certified. So was one with a complaint where the recording had none, and one whose complaint differed in a single word, was indented, or was logged twice.
+
+**Found by.** Independent attempts to break [an earlier fix](a-replay-lacked-the-recorded-complaint.md), and a reading of its rules.
+
+**Cause.** Lists of words decided which lines were farewells, trouble or harmless, and only some lines had to come back. But "a host has moved" before "no route" is the same bytes in one bug as a complaint before a farewell is in another.
+
+**Fix.** The lists are gone. Each crash must have said every new line of the other. A line is excused only by evidence: a run said it, and the controller was still up after all of `grace`. A replay that differs only in such lines makes up to three runs without the likely trigger, and is then made again. Its log notes the remarks, so `verify` and a farm's audit need nothing more.
+
+**What was not chosen.** To excuse a line that a replay of the whole trace lacks. That replay may itself have met the other crash.
+
+**Cost.** A remark that is never made again loses its crash the result. An input that only adds a line to the crash stays in the result, as does one whose line a buffer has held back until the exit. A random word in a harmless line takes the 8 runs that any random word does. `winnow verify` refuses a stored result whose replays have other last lines than its recording, since that version looked for no remarks. Every other command still takes such a result.
+
+**Test.** `tests/replay/test_crash_remarks.py`, and three tests of `test_telling_apart.py` that were expected to fail. The tests of harmless lines now supply the evidence, and four with a random word have moved to `test_noise_that_looks_like_a_complaint_makes_no_other_crash`.

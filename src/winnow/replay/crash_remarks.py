@@ -1,0 +1,60 @@
+"""Finds out which last lines of a crash are mere remarks, by a run that lives on after them.
+
+    recording                      a host has moved / no route     no route / the daemon has failed
+    a replay of its last input     no route                        the daemon has failed
+    a run of the other inputs      a host has moved, and lives     lives, and says nothing
+
+The first two rows read alike in both columns. The third shows that the left replay has the recorded
+crash. Nothing shows that of the right one, which therefore stays a miss.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+from winnow.replay.attempt import Subsequence
+from winnow.trace.crash_names import with_remarks
+from winnow.trace.crashes import digest_of, unshared_lines
+from winnow.trace.violation import LastWords, Violation
+
+_MOST_TRIES = 3  # of the same inputs, since a remark may come only by chance
+
+# Makes a run, and gives a hash of each line that the controller said, or none unless it lived on.
+LiveThrough = Callable[[Subsequence], set[str]]
+
+
+class CrashRemarks:
+    """Remembers the remarks of one trace's controller, so that few such runs are needed."""
+
+    def __init__(
+        self, recorded: Violation, inputs: tuple[int, ...], live_through: LiveThrough
+    ) -> None:
+        self._recorded, self._inputs, self._live_through = recorded, inputs, live_through
+        words = recorded.witnesses[0].last_words or LastWords("")
+        # A result must know the recording's routine lines too, as its short log may lack them.
+        routine = set(words.said.split()).difference(map(digest_of, words.new_lines))
+        self._known = routine.union((words.remarks or "").split())
+        self._survived: set[str] = set()
+        self._tries = Counter({inputs: _MOST_TRIES})
+
+    def marked(self, seen: Violation, at_best: bool = False) -> Violation:
+        """Notes the known remarks in a crash. `at_best`, all that it does not share are such."""
+        plain = with_remarks(seen, self._known).witnesses[0]
+        unshared = set(map(digest_of, unshared_lines(self._recorded.witnesses[0], plain)))
+        remarks = unshared if at_best else unshared & self._survived
+        return with_remarks(seen, self._known | remarks)
+
+    def untried(self, seen: Violation, kept: Subsequence | None) -> Iterator[tuple[int, ...]]:
+        """The inputs of the runs that may say the unshared lines, and lack the crash's trigger."""
+        inputs, since = kept.inputs if kept else self._inputs, self._recorded.since_input or 0
+        left_out = set(self._inputs).difference(inputs)
+        for each in (
+            tuple(it for it in self._inputs if it < since or it in left_out),
+            tuple(it for it in self._inputs if it < (self._recorded.after_input or 0)),
+            tuple(it for it in inputs if it < (seen.after_input or 0)),
+        ):
+            if self._tries[each] < _MOST_TRIES:
+                yield each
+
+    def try_out(self, inputs: tuple[int, ...]) -> None:
+        self._tries[inputs] += 1
+        self._survived |= self._live_through(Subsequence(inputs))

@@ -1,0 +1,69 @@
+"""A line round a crash need not come back if the controller can live through it, and only then."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.minimize.toy import cuts, make_target, winnow
+from tests.testbed.processes.test_crash import crash
+from winnow.minimize.certificate import CertificateError, check_recorded_crash, verified
+from winnow.trace.file import read_trace
+
+REMARKS_AND_LIVES = """
+    def react(switch):
+        if switch == 1:
+            print("no route", file=sys.stderr)
+        if switch == 3:
+            sys.exit("goodbye")
+"""
+COMPLAINS_AS_IT_DIES = """
+    def react(switch):
+        if switch == 3:
+            sys.exit("no route\\n" * (1 in down) + "the daemon has failed")
+"""
+DIES_SLOWLY = """
+    import threading
+    def die():
+        print("the daemon has failed", file=sys.stderr)
+        os._exit(1)
+    def react(switch):
+        if switch == 1:
+            print("no route", file=sys.stderr)
+            threading.Timer(0.9, die).start()
+        if switch == 3:
+            die()
+"""
+
+
+def result_of(folder: Path, code: str) -> Path:
+    """Minimizes a crash that came after the links 1-2 and 3-4 had failed in one burst."""
+    trace, result, scenario = (folder / name for name in ("failure", "result", "scenario"))
+    first, _, second = cuts(folder, 2).read_text().splitlines()
+    scenario.write_text(f'{first}\n{second[:-1]}, "wait": 0.05}}')
+    target = make_target(folder / "toy", code)
+    assert winnow("record", target, "-t", "ring:8", "-s", scenario, "-o", trace)[0] == 1
+    status, _, errors = winnow("minimize", trace, "-o", result)
+    assert status == 0, errors
+    return result
+
+
+def test_a_result_lacks_the_input_that_only_brings_a_remark(tmp_path: Path) -> None:
+    result = result_of(tmp_path, REMARKS_AND_LIVES)
+    assert winnow("verify", result)[1]["inputs"] == 1
+    assert winnow("replay", result)[1]["reproduced"]
+
+
+@pytest.mark.parametrize("code", [COMPLAINS_AS_IT_DIES, DIES_SLOWLY], ids=["at once", "slowly"])
+def test_a_result_has_the_line_that_its_controller_never_survives(
+    code: str, tmp_path: Path
+) -> None:
+    assert "no route" in read_trace(result_of(tmp_path, code)).summary.log_tails[0]
+
+
+def test_verify_refuses_a_stored_result_whose_replays_lack_a_recorded_line(tmp_path: Path) -> None:
+    checked = verified(read_trace(result_of(tmp_path, REMARKS_AND_LIVES)))
+    original = replace(checked.certificate.original, violation=crash("no lease\ngoodbye"))
+    checked = replace(checked, certificate=replace(checked.certificate, original=original))
+    with pytest.raises(CertificateError, match="last lines are not the recorded ones"):
+        check_recorded_crash(checked)
