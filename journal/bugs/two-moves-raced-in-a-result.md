@@ -8,6 +8,8 @@
 
 **Fix.** A move is marked as unheard if the host's previous announcement came from another switch, and no replica that had to act on it has both read it and spoken since. A stale route after such a move is neither a hit nor a finding, unless the recording was marked too.
 
-**What is left.** That keeps a search from following the race. But this result hit by its true bug, and still had the two moves only because its time had run out. Such an unfinished result can still show the race on a correct build, as another violation with a note that names the cause.
+**A second fix.** That kept a search from following the race. But this result hit by its true bug, and still had the two moves because its time had run out. Now any replay with a race that the recording cannot have had certifies nothing. With up to 32 inputs it is a miss, and a longer one only guides the cuts.
 
-**Test.** `test_a_move_that_overtakes_the_announcement_of_the_one_before_is_marked` in `tests/testbed/test_unheard.py`.
+**Cost.** A long trace with such a race cannot be an early result.
+
+**Test.** `test_a_move_that_overtakes_the_announcement_of_the_one_before_is_marked` and `test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug` in `tests/testbed/test_unheard.py`.

@@ -98,6 +98,23 @@ def test_no_winner_takes_over_during_a_lease_that_goes_by_the_time_of_day(tmp_pa
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
+@pytest.mark.parametrize(
+    "is_role",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="no leader is known", strict=True))],
+    ids=["a declared leader", "an unknown one"],
+)
+def test_slowing_all_timers_stretches_no_lease(is_role: bool, tmp_path: Path) -> None:
+    """The follower goes by the time of day, and is busy for as long as its lease lasts."""
+    code = CONTROLLER.replace(b"time.monotonic()", b"(time.time if replica else time.monotonic)()")
+    code = code.replace(b"else 17", b"else 1.5").replace(b"sleep(4)", b"sleep(0.1)")
+    spin = b"await await_silence(0.5)\n"
+    spin += b"        while time.time() < heard_s + 3.5: await asyncio.sleep(0)"
+    files = (TargetFile("leases.py", code.replace(b"await await_silence(20)", spin)),)
+    target = replace(LEASES, files=files, states=(replace(LEASES.states[0], is_role=is_role),))
+    partition = {"do": "partition", "replica": 0, "order": [WON_BY_1 | {"then": {"timers": "*"}}]}
+    assert run(tmp_path, target, partition, {"do": "settle", "wait": 5}).summary.violation is None
+
+
 def test_no_lease_is_broken_by_time_lost_while_a_partition_had_healed(tmp_path: Path) -> None:
     partition = {"do": "partition", "replica": 0}
     flap = [

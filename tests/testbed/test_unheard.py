@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tests.minimize.toy import make_target
 from winnow import api
 from winnow.minimize.ledger import SearchLedger
 from winnow.replay.attempt import Subsequence
@@ -107,6 +108,31 @@ def test_a_move_that_overtakes_the_announcement_of_the_one_before_is_marked() ->
     violation = api.record(HERON, "ring:4", lines).summary.violation
     assert violation and violation.witnesses[0].is_unheard
     assert not same_violation(_as_if_heard(violation), violation)
+
+
+def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
+    tmp_path: Path,
+) -> None:
+    """As a result, it would now and then fail on a correct build too."""
+    code = """
+        def on_connect(connection):
+            to_controller = struct.pack("!HH4xHHIH6x", 4, 24, 0, 16, 2**32 - 3, 2**16 - 1)
+            entry = struct.pack("!24xIII4xHH4x", *[2**32 - 1] * 3, 1, 4) + to_controller
+            connection.sendall(message(14, entry))
+        def react(switch):
+            assert switch != 4
+    """
+    program = make_target(tmp_path, code) / "controller.py"
+    answer = "        if kind == 10: time.sleep(0.1); on_connect(key.fileobj)\n"
+    program.write_text(program.read_text() + answer)
+    other = load_topology("ring:4").spare_ports[2]
+    onward = MOVE | {"switch": other.switch, "port": other.port, "wait": 0.5}
+    lines = [MOVE, onward, {"do": "settle"}, {"do": "link-down", "a": 3, "b": 4}]
+    replayer = Replayer(api.record(tmp_path, "ring:4", lines))
+    assert replayer.attempt(Subsequence((0, 1, 2))).outcome == "reproduced"
+    assert replayer.attempt(Subsequence((1, 2), orderings=())).outcome == "reproduced"
+    raced = replayer.attempt(Subsequence((0, 1, 2), orderings=()))
+    assert (raced.outcome, raced.violation) == ("missed", None)
 
 
 def test_a_move_that_follows_the_answer_to_the_one_before_is_not_marked() -> None:

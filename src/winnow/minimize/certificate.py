@@ -213,7 +213,7 @@ def verified(result: Trace) -> Verified:
     )
     hits = (each.attempt for each in attempts if each.attempt.outcome == "reproduced")
     _require(
-        sum(not each.has_passed_another for each in hits) >= HITS_TO_CERTIFY,
+        sum(not each.is_tainted for each in hits) >= HITS_TO_CERTIFY,
         "its replays met another violation before the recorded one",
     )
     own = {

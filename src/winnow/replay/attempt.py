@@ -166,6 +166,7 @@ class Phases(Struct, frozen=True):
 
 
 ON_THE_WAY = "on the way, another violation came"
+RACED = "two moves of a host raced, which no controller can put in order"
 
 
 class Attempt(Struct, frozen=True):
@@ -228,9 +229,11 @@ class Attempt(Struct, frozen=True):
         return CLEAN
 
     @property
-    def has_passed_another(self) -> bool:
-        """Whether it got to the recorded violation only by carrying on past another one."""
-        return self.reason.startswith(ON_THE_WAY)
+    def is_tainted(self) -> bool:
+        """Whether it is a hit that carried on past another violation, or that a correct build might
+        have failed too. Such a hit guides the cuts of a long trace, and certifies nothing.
+        """
+        return self.reason.startswith((ON_THE_WAY, RACED))
 
     @property
     def is_unknown(self) -> bool:
@@ -271,14 +274,14 @@ def for_a_batch(attempt: Attempt) -> Attempt:
     not reproduce the bug on an overloaded machine is always discarded. So one that does must be
     too, or the stated rate would be too high. For the same reason, a replay is a miss if the
     controller itself kept it from a verdict: a user who replays the result will meet that too.
-    So it is if another violation came first, since the exported scenario would end there.
+    So it is if it is tainted, since the exported scenario may fail for another reason.
     """
     if attempt.skipped_s:
         return replace(attempt, outcome="inconclusive", reason="it did not run in real time")
     if attempt.was_starved and attempt.outcome == "reproduced":
         reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
         return replace(attempt, outcome="inconclusive", reason=reason)
-    if attempt.has_passed_another:
+    if attempt.is_tainted:
         return replace(attempt, outcome="missed", violation=None)
     if attempt.outcome == "inconclusive" and attempt.has_run and not attempt.is_spoilt:
         return replace(attempt, outcome="missed")

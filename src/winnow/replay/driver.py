@@ -4,19 +4,27 @@ import os
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import nullcontext
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
-from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
+from winnow.replay.attempt import (
+    ATTEMPT,
+    MAX_INPUTS_WITH_HISTORY,
+    RACED,
+    Attempt,
+    Phases,
+    Subsequence,
+)
 from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.crash_remarks import CrashRemarks
 from winnow.replay.derive.planner import Planner
 from winnow.replay.elsewhere import RecordedMistake
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
-from winnow.replay.playing import ReplayPlayer
+from winnow.replay.playing import MOST_INPUTS_OF_A_SHORT_TRACE, ReplayPlayer
 from winnow.replay.proposals import history_of
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
@@ -28,6 +36,7 @@ from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.unheard import hosts_that_may_have_raced
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Record, Trace
 from winnow.trace.outcome import Reason
@@ -240,6 +249,7 @@ class Replayer:
                 records = run.testbed.recording.since(0)
                 if asked and attempt.violation:
                     attempt = self._unless_unfair(attempt, records)
+                    attempt = self._unless_raced(attempt, asked, run.raced_hosts)
                 if self._must_upgrade and run.summary().ran_only_old_build:
                     attempt = _without_the_new_build(attempt)
                 is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
@@ -291,6 +301,18 @@ class Replayer:
             return attempt
         reason = f"the target does not claim to survive {min(excesses)}"
         return replace(attempt, outcome="missed", violation=None, reason=reason)
+
+    def _unless_raced(self, attempt: Attempt, inputs: Subsequence, hosts: set[str]) -> Attempt:
+        """Keeps a race between two moves of these hosts out of a result, if it was not recorded."""
+        if attempt.outcome != "reproduced" or not hosts or hosts <= self._recorded_races:
+            return attempt
+        if len(inputs.inputs) > MOST_INPUTS_OF_A_SHORT_TRACE:
+            return replace(attempt, reason=attempt.reason or RACED)
+        return replace(attempt, outcome="missed", violation=None, reason=f"it hit, but {RACED}")
+
+    @cached_property
+    def _recorded_races(self) -> set[str]:
+        return hosts_that_may_have_raced(self._trace.records)
 
     def whole_plan(self) -> ReplayPlan:
         """The plan for a replay of the whole trace: all its inputs, each with all that it waits

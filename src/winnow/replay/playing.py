@@ -26,7 +26,7 @@ from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
-_MOST_INPUTS_OF_A_SHORT_TRACE = 32
+MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
 _MOST_PASSED = 6  # each costs a whole `grace`
 # A correct build may break an invariant too if an input comes before it is ready, or misses it.
@@ -210,7 +210,7 @@ class ReplayPlayer(Player):
         if not (seen and sought) or same_violation(sought, seen):
             return False
         numbers = [cue.number for cue in self._plan.cues if cue.number is not None]
-        is_long = len(numbers) > _MOST_INPUTS_OF_A_SHORT_TRACE and seen.after_input != numbers[-1]
+        is_long = len(numbers) > MOST_INPUTS_OF_A_SHORT_TRACE and seen.after_input != numbers[-1]
         if not (is_long or self._plan.is_neighbour) or len(self._passed) >= _MOST_PASSED:
             return False
         self._passed.append(seen)

@@ -13,14 +13,38 @@ And if a host moves on to another switch before its last announcement has been h
 be read in either order. The older one then takes the place of the newer.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.testbed.testbed import Testbed
-from winnow.trace.events import Message
+from winnow.trace.events import Input, Message, Record, Settle
 from winnow.trace.scenarios.lines import Line
+
+_AT_ONCE_US = 50_000
+
+
+def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
+    """The hosts that a recording moved on to another switch, with no sign that it had waited for
+    the answer to the move before.
+    """
+    raced: set[str] = set()
+    moves: dict[str, Input] = {}
+    written_us = -1
+    for each in records:
+        if type(each) is Settle:
+            moves.clear()
+        elif type(each) is Message:
+            if moves and each.dest >= 0 and class_of(each.data) is MessageClass.WRITE:
+                written_us = each.time_us
+        elif type(each) is Input and each.line.do == "host-move" and (host := each.line.host):
+            if (last := moves.get(host)) and last.line.switch != each.line.switch:
+                is_hasty = not each.line.after and each.time_us - last.time_us < _AT_ONCE_US
+                if is_hasty or written_us < last.time_us:
+                    raced.add(host)
+            moves[host] = each
+    return raced
 
 
 @dataclass
@@ -37,6 +61,7 @@ class UnheardMoves:
         self.hosts: set[str] = set()
         # Those of `hosts` whose move only a cut-off or deposed replica heard.
         self.by_minority: set[str] = set()
+        self.raced: set[str] = set()  # the hosts of which two announcements have ever raced
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
@@ -56,6 +81,7 @@ class UnheardMoves:
             if line.switch is not None and self._is_announced_once(line):
                 if earlier and earlier.switch != line.switch and self._may_be_pending(earlier):
                     self.hosts.add(line.host)
+                    self.raced.add(line.host)
                 told = self._told_since(position)
                 if self._has_masters:  # a replica that is not the master may rightly ignore the ARP
                     told &= {testbed.network.master_of(line.switch)}

@@ -286,12 +286,10 @@ class Evidence:
                 each.rounds = self._rounds_of(each.subsequence)
 
     def _learn_from_batch(self, attempt: Attempt) -> None:
-        if attempt.has_passed_another and self._counts_second_violations:
+        if attempt.is_tainted and self._counts_second_violations:
             self._counts_second_violations = False
             for trial in list(self.leads):
-                if all(
-                    it.has_passed_another for it in trial.attempts if it.outcome == "reproduced"
-                ):
+                if all(it.is_tainted for it in trial.attempts if it.outcome == "reproduced"):
                     self._take_hits_back(trial)
 
     def _start(self, started: Started) -> None:
@@ -349,7 +347,7 @@ class Evidence:
                 held_up.add(number in self._in_batches)
                 continue
             del trial.pending[number]
-            if attempt.has_passed_another and not self._counts_second_violations:
+            if attempt.is_tainted and not self._counts_second_violations:
                 attempt = replace(attempt, outcome="missed", violation=None)
             if attempt.rounds > 1 and attempt.outcome != "inconclusive" and not trial.repeats:
                 attempt = _first_round_of(trial, attempt)
