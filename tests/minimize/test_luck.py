@@ -1,9 +1,14 @@
 """What luck can and cannot do to the result of a planted bug."""
 
+from dataclasses import replace
+
 import pytest
 
 from bench.searching.random_bugs import flaws_of
 from tests.minimize.planted import Bug, Run
+from tests.minimize.test_search import planted
+from winnow.minimize.entries import Entry, Started
+from winnow.minimize.search import Search
 
 
 def test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch() -> None:
@@ -12,11 +17,43 @@ def test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch
     assert sum(map(bool, results)) <= len(results) / 6  # the chance that one batch passes
 
 
+def test_a_rare_bug_gets_no_batch_while_under_35_percent_of_its_replays_have_hit(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    shares, record = [], Search.record
+
+    def count_and_record(search: Search, entry: Entry) -> None:
+        standings = search.ledger.standings
+        if isinstance(entry, Started) and entry.in_batch and entry.subsequence not in begun:
+            begun.add(entry.subsequence)
+            inputs = entry.subsequence.inputs
+            kin = [it for it in standings.values() if it.hits and it.subsequence.inputs == inputs]
+            shares.append(sum(it.hits for it in kin) / sum(it.hits + it.misses for it in kin))
+        record(search, entry)
+
+    monkeypatch.setattr(Search, "record", count_and_record)
+    for seed in (516, 517, 522, 532, 546, 551, 553):
+        begun: set[object] = set()
+        Run(Bug(10, (frozenset([2, 7]),), rate=0.3), seed).until()
+    assert min(shares) >= 0.35
+
+
+def test_a_result_that_repeats_calls_no_input_needed_as_if_it_were_sure() -> None:
+    assert "a needless input that is called needed" not in flaws_of(89265)[1]
+
+
+@pytest.mark.parametrize("seed", [177, 192])
+def test_eight_misses_do_not_make_an_input_of_a_flaky_bug_needed(seed: int) -> None:
+    ledger = Run(replace(planted(seed), rate=0.5), seed).until().ledger
+    assert ledger.best and ledger.best.inputs == 4
+
+
 @pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
 def test_the_result_of_a_rare_bug_has_no_needless_input() -> None:
-    assert not any("a needless input" in flaws_of(seed)[1] for seed in (89009, 89265))
+    assert "a needless input" not in flaws_of(89009)[1]
 
 
 @pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
 def test_a_result_does_not_repeat_if_two_slight_cures_would_make_it_dependable() -> None:
-    assert "dependable bugs whose result repeats" not in flaws_of(89029)[1]
+    for seed in (89029, 89247):
+        assert "dependable bugs whose result repeats" not in flaws_of(seed)[1]

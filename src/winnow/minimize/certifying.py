@@ -129,7 +129,7 @@ class Certifying:
         if is_longer and not trial.repeats and acceptance.is_left_to_chance(trial):
             # Among many such traces one is always lucky, so all their replays count against each.
             rate = min(rate, rate_of(evidence.kin(trial)), rate_of(evidence.leads))
-        is_worth_it = rate >= LEAST_RATE
+        is_worth_it = rate >= LEAST_RATE and not acceptance.is_too_rare(trial)
         failed = self._failed_batches()
         is_more = trial.repeats and self._bench.has_had_a_second_round
         is_a_second_go = any(_adds_nothing_to(it, trial) and is_more <= it.repeats for it in failed)

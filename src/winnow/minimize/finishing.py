@@ -67,11 +67,12 @@ def why_no_smaller(bench: Workbench, result: Trial, scheduler: ReplayScheduler) 
     if any(suspicions < PROBABLY):
         return "a shorter trace came back less often, but some of these inputs may be needless"
     cuts = map(bench.evidence.trial, needed.without_each_input(bench))
-    prior, least = needed.CHANCE_OF_A_NEEDLESS_INPUT, needed.LEAST_CHANCE_OF_A_NEEDLESS_INPUT
+    prior, least = needed.CHANCE_OF_A_NEEDLESS_INPUT, needed.least_chance(bench)
     for cut in (each for each in cuts if acceptance.helpers <= each.inputs):
         if cut.hits:
             return "with fewer inputs it needs many more orderings"
-        chance = acceptance.chance_after(prior, scheduler.misses_against(cut), bench.anchor)
+        misses = scheduler.misses_against(cut)
+        chance = acceptance.chance_after(prior, misses, bench.anchor, not result.repeats)
         if chance >= least or (cut.later_hits and bench.first_rounds_to_refute(cut)):
             return "no input could go in the replays that were tried"
     if helpers:

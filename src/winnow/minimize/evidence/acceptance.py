@@ -97,14 +97,25 @@ class Acceptance:
         is_cured = self._least_promise > 0 and not self.lacks_the_cure(trial)
         return self.is_unreliable(trial) and not is_cured
 
-    def chance_after(self, prior: float, misses: int, like: Trial) -> float:
+    def is_too_rare(self, trial: Trial) -> bool:
+        """Whether it is left to chance, and the failing traces with its inputs have hit too seldom
+        for a batch. This goes by a plain count, which anyone can check in the search's history.
+        """
+        kin = [each for each in self._evidence.kin(trial) if each.hits]
+        hits, tries = sum(each.hits for each in kin), sum(each.tries for each in kin)
+        return hits < LEAST_RATE * tries and not trial.repeats and self.is_left_to_chance(trial)
+
+    def chance_after(
+        self, prior: float, misses: int, like: Trial, may_be_sure: bool = True
+    ) -> float:
         """The chance that a trace has all that the bug needs, though it has missed so often.
 
         If it has, it does as well as the trace `like`. A lead that seems sure is taken to be, since
-        it is not reported until that has been shown.
+        it is not reported until that has been shown. That fails if it is reported in its form that
+        repeats, and `may_be_sure` must then be False.
         """
         by_chance = (1 - BEST_RATE + _MARGIN / 2) ** misses
-        if self.is_shaky or self.is_unreliable(like):
+        if self.is_shaky or self.is_unreliable(like) or not may_be_sure:
             by_chance = float(self.explanations.rates_of(like.subsequence) @ (1 - RATES) ** misses)
         return prior * by_chance / (prior * by_chance + 1 - prior)
 

@@ -74,7 +74,12 @@ def measurement(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         if acceptance.is_unreliable(trial):
             chance = 0.0 if trial.repeats else acceptance.sureness_of(trial)
             may_be_sure = chance > 0.15 or not (trial.repeats or trial.misses)
-            count = max(bench.effort.tries_to_measure - trial.tries, FEW_TRIES * may_be_sure)
+            # If it cannot repeat, a few unlucky replays must not cost it its batch.
+            is_at_stake = (
+                acceptance.is_too_rare(trial) and bench.most_rounds(trial.subsequence) == 1
+            )
+            is_open = may_be_sure or is_at_stake
+            count = max(bench.effort.tries_to_measure - trial.tries, FEW_TRIES * is_open)
             yield _more_of(bench, trial, count)._replace(chance=chance)
     if lead.repeats and (lacking := bench.first_rounds_to_refute(lead)):
         plain = bench.first_rounds.trial(bench.anchor.subsequence)

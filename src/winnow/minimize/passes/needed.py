@@ -19,7 +19,16 @@ FEW_ENOUGH_TO_TRY_EACH = 5
 _TRIES_WITH_FRESH_SEEDS = 4
 # The chance that one more input of a short trace can go, and that at which it is taken to be
 # needed. A needless input misleads a reader more than a needless switch or ordering does.
-CHANCE_OF_A_NEEDLESS_INPUT, LEAST_CHANCE_OF_A_NEEDLESS_INPUT = 0.15, 0.001
+CHANCE_OF_A_NEEDLESS_INPUT, _LEAST_CHANCE = 0.15, 0.001
+
+
+def least_chance(bench: Workbench) -> float:
+    """The chance to be needless below which an input is called needed.
+
+    An unreliable trace was picked for its hits, so its rate flatters it, and misses prove less.
+    """
+    is_flattered = bench.acceptance.is_shaky and not bench.lead.repeats
+    return _LEAST_CHANCE / (10 if is_flattered else 1)
 
 
 def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -82,7 +91,7 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     a window, and a remedy can do the work of an input, so the other misses say nothing against it.
     """
     for each in without_each_input(bench):
-        yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT, least=LEAST_CHANCE_OF_A_NEEDLESS_INPUT)
+        yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT, least=least_chance(bench))
     if lead.size.inputs == 1:
         yield Proposal(_only_its_time(bench, lead), chance=0.01, is_remedy=True, tries=2)
     is_likely_to_stay = lead.ordering_count <= 2 or lead.tries >= FEW_TRIES
