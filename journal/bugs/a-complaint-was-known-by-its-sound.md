@@ -8,6 +8,8 @@
 
 **Fix.** The lists are gone. Each crash must have said every new line of the other. A line is excused only by evidence: a run said it, and the controller was still up after all of `grace`. A replay that differs only in such lines makes up to three runs without the likely trigger, and is then made again. Its log notes the remarks, so `verify` and a farm's audit need nothing more.
 
+A trace from before 2683dbf may have noted nothing of a plain exit but its status. Its result now says that it may be of another bug.
+
 **What was not chosen.** To excuse a line that a replay of the whole trace lacks. That replay may itself have met the other crash.
 
 **Cost.** A remark that is never made again loses its crash the result. An input that only adds a line to the crash stays in the result, as does one whose line a buffer has held back until the exit. A random word in a harmless line takes the 8 runs that any random word does. `winnow verify` refuses a stored result whose replays have other last lines than its recording, since that version looked for no remarks. Every other command still takes such a result.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.minimize.toy import failure, make_target, winnow
 from winnow.minimize.outline import outline_of
+from winnow.trace.crashes import without_last_words
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, read_trace
 from winnow.trace.violation import Witness
@@ -179,6 +180,18 @@ def test_an_older_traces_stack_is_read_as_that_of_its_replays_is(tmp_path: Path)
     older = parse_trace(encode_trace(as_an_older_version_wrote_it(trace)))
     then, now = outline_of(older).diagnosis, outline_of(read_trace(trace)).diagnosis
     assert then and now and then.stack == now.stack
+
+
+def test_the_result_of_an_older_trace_that_names_no_crash_states_its_doubt(tmp_path: Path) -> None:
+    code = "def react(switch):\n    sys.exit('no route')"
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 1)
+    recorded = read_trace(trace)
+    assert recorded.summary.violation
+    violation = without_last_words(recorded.summary.violation)
+    summary = replace(recorded.summary, violation=violation, crash_rules=0)
+    trace.write_bytes(encode_trace(replace(recorded, summary=summary)))
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace")
+    assert "may be another bug" in found["doubt"]
 
 
 def test_no_more_replays_run_at_once_than_jobs_allows(tmp_path: Path) -> None:

@@ -172,6 +172,13 @@ def test_a_result_that_its_scene_contradicts_states_its_doubt(hits: int) -> None
     assert "may be another bug" in guard.doubt(lead)
 
 
+@pytest.mark.xfail(reason="nothing that is seen from outside tells the two bugs apart", strict=True)
+def test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis() -> None:
+    bug = Flapping(60, (TIMER, RACE), mistakes=(BY_A_TIMER, BY_A_TIMER), recorded=BY_A_TIMER)
+    best = result_of(Run(bug, 1))
+    assert best.subsequence.inputs == FLAPS or best.doubt
+
+
 def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one() -> None:
     """The race is another bug than the first controller's recorded one, and the second's only one.
     Every replay of the two ends alike, so they get the same result.

@@ -11,7 +11,7 @@ from winnow.diagnosis.wording import sentence_of
 from winnow.minimize.certificate import CertificateError, audit_log, build_result, verify
 from winnow.minimize.entries import Certificate, NumberedAttempt, Original
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
-from winnow.replay.elsewhere import RecordedMistake
+from winnow.replay.elsewhere import RecordedMistake, ends_as_recorded
 from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute, Trace
 from winnow.trace.file import encode_trace
 from winnow.trace.sameness import harm_of, liberty_in_words, same_violation
@@ -30,21 +30,34 @@ def out_of_touch(*lines: Line) -> Run:
     return Run().do(*lines).log("connection", "lost again")
 
 
-def counted(replay: Run, witness: Witness = TURNED_BACK) -> Violation | None:
+def counted(replay: Run, witness: Witness = TURNED_BACK) -> bool:
     """In the recording no switch is rerouted. In the replay only the first one is."""
     recording = out_of_touch(DOWN, RESET).trace(ON_THE_LINK)
     trace = replay.write(BACK_TO_3, switch=2).write(ROUND_IT).trace(witness)
-    return RecordedMistake(recording).shown_elsewhere(trace)
+    return ends_as_recorded(
+        Violation("blackhole", (ON_THE_LINK,)), lambda: diagnose(recording), trace
+    )
 
 
-def test_the_same_news_that_is_missed_in_the_same_way_counts_and_the_verdict_says_so() -> None:
-    recorded, seen = Violation("blackhole", (ON_THE_LINK,)), counted(out_of_touch(DOWN, RESET))
+def test_another_harm_after_the_same_missed_news_counts_only_in_a_stored_result() -> None:
+    recording = out_of_touch(DOWN, RESET).trace(ON_THE_LINK)
+    replay = out_of_touch(DOWN, RESET).write(BACK_TO_3, switch=2).write(ROUND_IT)
+    assert not RecordedMistake(recording).shown_elsewhere(replay.trace(TURNED_BACK))
+    assert counted(out_of_touch(DOWN, RESET))
+
+
+def test_another_harm_of_the_same_disagreement_counts_and_the_verdict_says_so() -> None:
+    lost = replace(TURNED_BACK, kind="no-port", place="port 2:99")
+    run = Run(master=None).do(RESET).log("root", "s2", replica=1)
+    mistake = RecordedMistake(run.write(99, switch=2).write(ROUND_IT, replica=1).trace(lost))
+    recorded = Violation("blackhole", (lost,))
+    seen = mistake.shown_elsewhere(among_equals(1).trace(TURNED_BACK))
     assert seen and same_violation(recorded, seen)
     assert not same_violation(recorded, replace(seen, witnesses=(TURNED_BACK,)))
-    another = replace(recorded, witnesses=(replace(ON_THE_LINK, place="link 2-4"),))
-    assert not same_violation(another, seen)
-    told = liberty_in_words(ON_THE_LINK, seen.witnesses[0])
-    assert "dead-link at link 1-3" in told and "ingress-port at switch 2" in told
+    assert not same_violation(replace(recorded, witnesses=(ON_THE_LINK,)), seen)
+    assert not mistake.shown_elsewhere(among_equals(0).trace(TURNED_BACK))
+    told = liberty_in_words(lost, seen.witnesses[0])
+    assert "no-port at port 2:99" in told and "ingress-port at switch 2" in told
 
 
 def test_another_harm_counts_for_nothing_after_other_news_or_with_no_replica_out_of_touch() -> None:

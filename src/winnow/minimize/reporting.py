@@ -11,9 +11,14 @@ from winnow.minimize.ledger import Standing
 from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Attempt
+from winnow.trace.crashes import is_nameless
 
 # A certificate lists so many of its batch's inconclusive replays.
 MOST_REPLACED = 15
+_DOUBT_OF_A_NAMELESS_CRASH = (
+    "This may be another bug than the recorded one: an earlier version noted only that crash's "
+    "exit status. Once it is fixed, replay the original trace too."
+)
 
 
 def near_misses(bench: Workbench, trial: Trial) -> list[Trial]:
@@ -66,7 +71,8 @@ def report_of(
         is_early=not is_final,
         passing=tuple(numbers[0] for numbers in passing if numbers),
         doubt=bench.evidence_of(trial).guard.doubt(trial.subsequence)
-        or _doubt_of_rounds(bench, trial),
+        or _doubt_of_rounds(bench, trial)
+        or _DOUBT_OF_A_NAMELESS_CRASH * is_nameless(bench.outline.original.violation),
         round_rate=_rate_of(first_rounds) if trial.repeats else None,
     )
     return Reported(certificate)

@@ -159,7 +159,7 @@ class Replayer:
 
     def _lived_through(self, subsequence: Subsequence) -> set[str]:
         survived: set[str] = set()
-        self._attempt(subsequence, None, False, False, survived)
+        self._attempt(subsequence, None, False, False, survived=survived)
         return survived
 
     def _attempt(
@@ -278,7 +278,7 @@ class Replayer:
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError:
-            return self._attempt(asked, log, True, has_rival, survived)
+            return self._attempt(asked, log, True, has_rival, survived=survived)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)

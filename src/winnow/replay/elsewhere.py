@@ -1,10 +1,11 @@
 """Knows the recorded bug again when its harm shows in another place. No I/O.
 
-    recorded    a replica loses its connection as link 2-4 fails. Frames are sent onto that link
-    a replay    a replica loses its connection as link 2-4 fails. Frames turn back at switch 6
+    recorded    two replicas each take themselves for the root. Frames match no entry at switch 2
+    a replay    two replicas each take themselves for the root. Frames turn back at switch 6
 
-Which switches a replica controls is chance, so one mistake can do either harm. trace/sameness.py
-compares only the harms. Where those differ, the diagnoses decide, and the replay's violation then
+Which of them writes last at a switch is chance, so one mistake can do either harm.
+trace/sameness.py compares only the harms. Where those differ, but each needs the writes of both
+sides of the same disagreement, the replay counts all the same, and its violation
 notes which recorded harm it stands for. Whoever checks a log ignores that note, and works it out
 again with `ends_as_recorded`.
 """
@@ -36,7 +37,9 @@ class RecordedMistake:
         recorded, seen = self._violation, run.summary.violation
         if not (recorded and seen) or same_violation(recorded, seen):
             return None
-        if not _shows_the_mistake(recorded, self._diagnose, run):
+        # Stored results may also rest on the same missed news, which two bugs can share.
+        then = _shows_the_mistake(recorded, self._diagnose, run) and self._diagnose()
+        if not (then and then.disputed):
             return None
         first, *others = seen.witnesses
         noted = replace(first, stands_for=harm_of(recorded.witnesses[0]))

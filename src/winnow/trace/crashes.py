@@ -518,6 +518,15 @@ def _read_tail(
     return Reading(words, reading.error, reading.at)
 
 
+def is_nameless(violation: Violation) -> bool:
+    """Whether an early version has noted of an exit neither a report nor its last lines."""
+    witness = violation.witnesses[0]
+    if violation.invariant != "crash" or witness.kind.startswith("signal"):
+        return False
+    words = _words_of(witness)
+    return not (words.names or words.said or _folded(words).said)
+
+
 def without_last_words(violation: Violation) -> Violation:
     """The violation as any version of Winnow would read it from a trace."""
     witnesses = tuple(replace(each, last_words=None) for each in violation.witnesses)
