@@ -127,7 +127,8 @@ def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
     program.write_text(program.read_text() + answer)
     other = load_topology("ring:4").spare_ports[2]
     onward = MOVE | {"switch": other.switch, "port": other.port, "wait": 0.5}
-    lines = [MOVE, onward, {"do": "settle"}, {"do": "link-down", "a": 3, "b": 4}]
+    lines: list[dict[str, object]] = [MOVE, onward, {"do": "settle"}]
+    lines.append({"do": "link-down", "a": 3, "b": 4})
     replayer = Replayer(api.record(tmp_path, "ring:4", lines))
     assert replayer.attempt(Subsequence((0, 1, 2))).outcome == "reproduced"
     assert replayer.attempt(Subsequence((1, 2), orderings=())).outcome == "reproduced"
