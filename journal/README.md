@@ -220,6 +220,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A replay left out the time before the first input](bugs/a-replay-dropped-the-first-wait.md)
 - [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
 - [A crash's complaint was known by how it sounded](bugs/a-complaint-was-known-by-its-sound.md)
+- [A crash's name left out the words that told it from another](bugs/a-crashs-name-left-its-words-out.md)
 - [Another harm counted if the same news had been missed](bugs/another-harm-counted-after-the-same-news.md)
 - [A needless input of a flaky bug was called needed](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md)
 - [Slowing all timers stretched a leader's lease](bugs/slowing-all-timers-stretched-a-lease.md)

@@ -48,6 +48,7 @@ RULES = 1  # the version of these rules, which a summary states
 
 _ENTRIES_SEARCHED = 12
 _MOST_REPORTS = 3
+_MOST_FURTHER_LINES = 2  # of one message
 _LEAST_LINES_REMEMBERED, _MOST_LINES_REMEMBERED = 64, 512
 _BUFFER_BYTES = 8192  # of `stdout`, in C, Python and Java, unless the program asks for more
 _LONGEST_LINE = 1000
@@ -98,6 +99,8 @@ _VALUE = re.compile(
     r"Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?|Sep(?:tember)?|Oct(?:ober)?|"
     r"Nov(?:ember)?|Dec(?:ember)?)\b"
 )
+_COLOUR = re.compile(r"\x1b\[[\d;]*m")
+_ASSIGNED_SENTENCE = re.compile(r'(?<= = )"([^"]* [^"]*)"$')
 _APOSTROPHE = re.compile(r"(?<=[A-Za-z0-9])'(?=(?:s|t|d|m|re|ve|ll)\b(?!'))")  # it opens no quote
 _LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
 
@@ -112,9 +115,10 @@ def masked(text: str) -> str:
 
 def name_of_line(line: str) -> str:
     """Masks one line of a log, but keeps the message and any stack of a structured one."""
-    line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", line)
+    line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", _COLOUR.sub("", line))
     message, quoted = _unfolded(line)
-    parts = masked(line), masked(message), *(each.name for each in quoted)
+    outside_quotes = masked(line.replace('\\"', ""))
+    parts = outside_quotes, masked(message), *(each.name for each in quoted)
     name = ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each))
     return " ".join(name.split()) or "#"  # a number may be padded to a fixed width
 
@@ -137,6 +141,8 @@ class _LogEntry:
     is_wrapper: bool = False  # its exception was raised because of the one before it
     message: str = ""  # what its line says, if that is structured
     quoted: tuple["_LogEntry", ...] = ()  # the reports of any stacks that such a line quotes
+    further_lines: tuple[str, ...] = ()  # the first indented ones below it, other than its stack's
+    caller: str = ""  # the innermost function of a Python stack that is in no installed package
 
     @property
     def is_report(self) -> bool:
@@ -147,6 +153,15 @@ class _LogEntry:
         error = self.message or ": ".join(_MESSAGE.findall(self.line)) or self.line
         own = masked(error)[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
         return ": ".join([own, *(each.name for each in self.quoted)])
+
+    @property
+    def detail(self) -> str:
+        """All of its words, if its name leaves any out. Stored names must stay as they are."""
+        further = (_ASSIGNED_SENTENCE.sub(r"\1", each) for each in self.further_lines)
+        text = " ".join([self.caller, *map(name_of_line, (self.line, *further))])
+        words = dict.fromkeys(re.findall(r"\w+", text[: 2 * _LONGEST_ERROR]))
+        is_whole = max(map(len, (self.line, *self.further_lines))) < _LONGEST_LINE
+        return " ".join(words) if is_whole and words.keys() - re.findall(r"\w+", self.name) else ""
 
 
 @dataclass(frozen=True)
@@ -166,10 +181,34 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     return Reading(words, reading.error, reading.at)
 
 
+def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> LastWords:
+    """Adds a new line for each of the last entries whose name leaves some of its words out."""
+    entries = _entries_of(log)[: -_MOST_LINES_REMEMBERED - 1 : -1] if words.said else []
+    details = {each.at: detail for each in entries if (detail := each.detail)}
+    if not details:
+        return words
+    stale = {detail for at, detail in details.items() if at < stale_lines}
+    new_lines = list(words.new_lines)
+    for entry in entries[:_ENTRIES_SEARCHED]:
+        is_telling = entry is entries[0] or not _LOW_LEVEL.search(entry.line)
+        if is_telling and entry.at in details and details[entry.at] not in stale:
+            new_lines.append(details[entry.at])
+        if entry.function and not entry.is_wrapper:
+            break
+    remembered = [*dict.fromkeys(details.values())][:_LEAST_LINES_REMEMBERED]
+    said = " ".join([words.said, *map(digest_of, remembered)])
+    detailed = replace(words, new_lines=tuple(dict.fromkeys(new_lines)), said=said)
+    return detailed if words.folded else _with_folded(detailed, words)
+
+
+def detail_of_first_stack(log: Sequence[str]) -> str:
+    return next((each.detail for each in _entries_of(log) if each.function), "")
+
+
 def digests_in(log: Sequence[str]) -> set[str]:
-    """A short hash of each line, by either way of reading it."""
-    names = {each.name for unfolds in (True, False) for each in _entries_of(log, unfolds)}
-    return set(map(digest_of, names))
+    """A short hash of each line, by every way of reading it."""
+    names = {name for each in _entries_of(log) for name in (each.name, each.detail)}
+    return set(map(digest_of, names.union(each.name for each in _entries_of(log, unfolds=False))))
 
 
 def _with_folded(words: LastWords, folded: LastWords) -> LastWords:
@@ -257,6 +296,8 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
             is_own = not _PYTHON_LIBRARY.match(frame["file"])
             if is_own or not above.is_own:
                 above.function, above.is_own = frame["function"], is_own
+            if is_own and "-packages/" not in frame["file"]:
+                above.caller = frame["function"]
         elif frame := _AT_FRAME.match(line):
             _note_frame_below(last, frame["function"])
         elif _GOROUTINE.match(line) and (panic := _go_panic_among(entries)):
@@ -284,6 +325,8 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
             else:
                 entries.append(above)
             above = _LogEntry(0, "")
+        elif at == last.at + len(last.further_lines) + 1 <= last.at + _MOST_FURTHER_LINES:
+            last.further_lines += () if line.split()[:1] in ([], ["at"]) else (line,)
     return entries
 
 

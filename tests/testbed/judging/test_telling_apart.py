@@ -7,7 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.judging.test_logged_violations import died, judged
-from tests.testbed.processes.test_crash import crash, is_same_but_for_remarks, loaded, python
+from tests.testbed.processes.test_crash import (
+    as_json,
+    crash,
+    is_same_but_for_remarks,
+    loaded,
+    python,
+)
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.trace.crash_names import templates_between, with_noise
@@ -45,6 +51,7 @@ def are_one(recorded: Violation | None, seen: Violation | None) -> bool:
         '{"time": TIME, "level": "ERROR", "msg": "WHAT"}',
         'time=TIME level=ERROR msg="WHAT"',
         'TIME ERROR WHAT err="timed out"',
+        "TIME ERROR \x1b[1mWHAT\x1b[0m",
         "TIME ERROR can't go on: WHAT, and won't retry",
     ],
 )
@@ -53,7 +60,7 @@ def test_a_forbidden_line_is_known_by_its_message_in_any_form_of_log(form: str) 
         return judged(form.replace("WHAT", what).replace("TIME", time) + "\n", "ERROR")
 
     assert are_one(line("lease 3 went backwards", "1.5"), line("lease  4 went backwards", "2.5"))
-    assert not are_one(line("lease went backwards", "1.5"), line("route table overflow", "1.5"))
+    assert not are_one(line("lease went backwards", "1.5"), line("clock went backwards", "1.5"))
 
 
 def test_lines_that_different_patterns_forbid_are_two_violations() -> None:
@@ -170,3 +177,45 @@ def test_a_complaint_that_looks_like_noise_still_makes_another_crash(
     recorded: str, seen: str
 ) -> None:
     assert not are_one(crash(recorded), crash(seen))
+
+
+IN_A_PACKAGE = (
+    '  File "/lib/site-packages/grpc/_channel.py", line 9, in call\nRpcError: <that ended with:'
+)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        'TIME ERROR cannot renew the WHAT err="deadline exceeded"',
+        "TIME can't read the WHAT: it doesn't exist",
+        "TIME \x1b[31mERROR\x1b[0m \x1b[1mWHAT is corrupt\x1b[0m",
+        'TIME {"level": "error", "event": "WHAT is corrupt"}',
+        python("f", IN_A_PACKAGE) + "\n\tstatus = Code.WHAT\n\ttime = TIME\n>",
+        python("f", IN_A_PACKAGE) + '\n\tstatus = 9\n\tdetails = "WHAT expired at TIME"\n>',
+        python("WHAT", IN_A_PACKAGE) + " TIME",
+    ],
+    ids=["a field", "apostrophes", "colours", "a prefix", "a status", "details", "a caller"],
+)
+def test_a_word_that_its_name_leaves_out_still_makes_another_crash(form: str) -> None:
+    def ending(what: str, time: str) -> Violation:
+        return crash(form.replace("WHAT", what).replace("TIME", time))
+
+    assert are_one(ending("lease", "1.5"), ending("lease", "12.25"))
+    assert not are_one(ending("lease", "1.5"), ending("journal", "1.5"))
+
+
+def test_a_death_is_known_by_its_caller_and_by_the_further_lines_of_its_message() -> None:
+    def death(caller: str, status: str) -> Violation | None:
+        top = '  File "/usr/lib/python3.11/threading.py", line 1, in _bootstrap_inner\n  File'
+        stack = python(caller, IN_A_PACKAGE).replace("  File", top, 1)
+        return judged(f"Exception in thread Thread-1:\n{stack}\n\tstatus = {status}\n>\n")
+
+    assert are_one(death("renew", "EXPIRED"), death("renew", "EXPIRED"))
+    assert not are_one(death("renew", "EXPIRED"), death("renew", "EXISTS"))
+    assert not are_one(death("renew", "EXPIRED"), death("add", "EXPIRED"))
+
+
+def test_the_folder_in_a_quoted_stack_makes_no_other_crash() -> None:
+    logs = (python("f", "KeyError").replace("a.py", f"/{it}/a.py") for it in ("qhzk", "mb3r"))
+    assert are_one(*(crash(as_json(message="died", exc_info=log)) for log in logs))

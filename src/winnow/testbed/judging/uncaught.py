@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
-from winnow.trace.crashes import frame_in, masked
+from winnow.trace.crashes import detail_of_first_stack, frame_in, masked
 
 _DEATHS = (
     r'Exception in thread \\?"[^"]{0,200}" ',  # the JVM
@@ -130,17 +130,18 @@ def read_uncaught(log: Sequence[str]) -> Uncaught:
     if any(line.lstrip(" |").startswith('File "') for line in lines[: None if not is_alone else 8]):
         first = _of_python(lines, is_alone)
         own_lines = [*takewhile(lambda line: not _DEATH.search(line), lines)]
-        return _as_one(_python_chain(own_lines) or [first], first)
+        detail = detail_of_first_stack(own_lines) if is_alone else ""
+        return _as_one(_python_chain(own_lines) or [first], first, detail and f": {detail}")
     first = _of_another_runtime(lines, log[0])
     stack = takewhile(lambda line: line[0].isspace() or line.startswith(_CAUSED_BY), lines[1:])
     causes = (at for at, line in enumerate(stack, 1) if line.startswith(_CAUSED_BY))
     return _as_one([first, *(_of_another_runtime(lines[at:], "") for at in causes)], first)
 
 
-def _as_one(chain: Sequence[_Raised], first: _Raised) -> Uncaught:
+def _as_one(chain: Sequence[_Raised], first: _Raised, detail: str = "") -> Uncaught:
     """Names a death by all of its exceptions, of which `chain` has the fatal one first."""
     names = [*dict.fromkeys(each.name for each in chain)][:_MOST_CHAINED]
-    return Uncaught(chain[0].error, ", with ".join(names), first.name)
+    return Uncaught(chain[0].error, ", with ".join(names) + detail, first.name)
 
 
 def _python_chain(lines: Sequence[str]) -> list[_Raised]:

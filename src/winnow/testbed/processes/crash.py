@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from winnow.testbed.processes.log_files import LinePattern
-from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash
+from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash, with_details
 from winnow.trace.violation import Violation, Witness
 
 _LONGEST_NAME = 200
@@ -38,7 +38,8 @@ def crash_violation(
     if process:
         who, place = f"process {process} of {who}", f"{process}: {place}".rstrip(": ")
     text = f"{who} exited with {kind}" + (f": {error}" if error else "")
-    last_words = replace(reading.last_words, process=process, declared=name)
+    last_words = with_details(reading.last_words, log, stale_lines)
+    last_words = replace(last_words, process=process, declared=name)
     return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
 
 
