@@ -115,7 +115,8 @@ class NightTerms(Struct, frozen=True):
     untold: Annotated[
         dict[_Name, Annotated[str, Meta(max_length=LONGEST_UNTOLD)]], Meta(max_length=MOST_UNTOLD)
     ] = {}
-    absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()  # whose replays were clean
+    # The `Bug.parts` of those whose replays were clean.
+    absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
 
     def with_replays_of(self, later: "NightTerms") -> "NightTerms":
         """Adds what a repeated request has found out. That takes back nothing that was shown."""
@@ -185,7 +186,7 @@ class Night(Struct, frozen=True, kw_only=True):
     situations: int = 0
     failures: int = 0  # its failing traces
     terms: NightTerms = NightTerms()
-    # The open bugs of its project that no replay had decided when it was last asked for.
+    # The open bugs of its project that no replay had decided at its end, or its last request.
     undecided: tuple[str, ...] = ()
     awaits_sorting: bool = False  # a late failure is being searched, and it is then judged anew
     judged_failures: int = 0  # how many failing traces it had when it got its verdict

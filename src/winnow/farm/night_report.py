@@ -85,6 +85,23 @@ def report_on(
     return replace(report, verdict=job.verdict or judge_night(report, known))
 
 
+def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
+    """The bugs of a night's project that have been open since it began, and of which nothing has
+    shown whether its build has them.
+    """
+    assert night.night is not None
+    present, absent = {*map(sorter.resolve, night.night.terms.present)}, {*night.night.terms.absent}
+
+    def is_undecided(bug: Bug) -> bool:
+        was_open = bug.state != "fixed" or (bug.fixed_unix_s or 0) > night.submitted_unix_s
+        is_due = was_open and bug.state != "unsorted" and bug.is_of(night.target)
+        is_told = bug.bug in present or absent.issuperset(bug.parts)
+        return is_due and not is_told and not sorter.was_seen_in(bug.bug, night.build)
+
+    undecided = filter(is_undecided, sorter.bugs(0.0))
+    return tuple(sorted(it for bug in undecided for it in (bug.bug, *bug.merged)))
+
+
 def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]:
     """Marks a bug as new if the night before could not yet tell that it was one: it had no result
     then, or was still taken for part of another bug.

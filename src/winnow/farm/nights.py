@@ -50,7 +50,7 @@ from winnow.farm.night_accounts import (
     without_the_word_of,
 )
 from winnow.farm.night_books import Draft, book_of, name_of_book
-from winnow.farm.night_report import report_on
+from winnow.farm.night_report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
 from winnow.farm.records.job_archives import archive_jobs
@@ -311,10 +311,10 @@ class Nights:
         bugs = [bug for bug in sorter.bugs(0.0) if bug.state != "unsorted"]
         seen = (bug.bug for bug in bugs if sorter.was_seen_in(bug.bug, job.build))
         terms = job.night.terms.with_replays_of(replace(told, present=(*told.present, *seen)))
-        own = (bug for bug in bugs if bug.is_of(job.target) and bug.state != "fixed")
-        decided = {*terms.present, *terms.absent}
-        undecided = (it for bug in own if bug.bug not in decided for it in (bug.bug, *bug.merged))
-        return job.with_night(terms=terms, undecided=tuple(sorted(undecided)))
+        return self._with_undecided(job.with_night(terms=terms))
+
+    def _with_undecided(self, job: Job) -> Job:
+        return job.with_night(undecided=undecided_bugs(job, self._triage.of(job.team).sorter))
 
     async def _with_verdict(self, job: Job, book: Book | None = None) -> Job:
         """Every way of ending a night comes through here, so an ended night has a verdict."""
@@ -322,6 +322,8 @@ class Nights:
         assert night is not None
         if job.is_open:
             return job
+        if not job.verdict:
+            job = self._with_undecided(job)
         is_late = night.awaits_sorting or (job.verdict and failures != night.judged_failures)
         job = replace(job, verdict=None).with_night(
             failures=failures,

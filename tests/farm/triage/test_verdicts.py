@@ -1,5 +1,6 @@
 """Nothing that another command, branch, project or team does changes a night's verdict."""
 
+import math
 import time
 from pathlib import Path
 
@@ -11,9 +12,10 @@ from tests.browsing import browsing
 from tests.farm.frontend.web.test_pages import sign_in
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
-from winnow.cli.farm.night import _write_junit
+from winnow.cli.farm.night import _terms, _write_junit
 from winnow.farm.jobs import NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
+from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.farm.triage.records import BugEdit
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
@@ -50,6 +52,27 @@ def test_a_check_on_a_branch_hides_no_bug_from_a_night_that_is_starting(
     terms = project.recheck(V1)
     project.note_check(job, "fixed" if is_fixed_there else "still-there", build("branch"))
     assert project.end(project.start(V1, terms)).name == "failed"
+
+
+@pytest.mark.parametrize("change", ["listed", "listed and fixed", "reopened", "merged"])
+@pytest.mark.parametrize("replays", ["none", "clean", "failing"])
+def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
+    project: Project, change: str, replays: str
+) -> None:
+    earlier, tonight = project.fail(V1, "a1"), build("v2", *["a2", "b1"] * (replays == "failing"))
+    known = KnownBugs(project.client, tonight, "tonight")
+    night = project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    later = project.fail(build("branch", "a2", "b1"), "a2" if change == "reopened" else "b1")
+    if change == "listed and fixed":
+        project.note_check(later, "fixed", build("the branch's fix"))
+    elif change == "merged":
+        project.client.merge(later, earlier)
+    listed = project.bug(later)
+    if replays != "none":
+        project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    verdict = project.end(night)
+    assert (is_clean(verdict), bool(verdict.alarms)) == (replays == "clean", replays == "failing")
+    assert project.bug(later) == listed
 
 
 def test_a_merge_across_projects_hides_the_bug_from_neither(project: Project) -> None:

@@ -5,6 +5,7 @@ import random
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -12,13 +13,14 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
-from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
+from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, OPEN_STATES, Job, JobVerdict, NightTerms
 from winnow.farm.triage.records import Bug
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
 from winnow.trace.saving import save
@@ -36,6 +38,7 @@ PROGRESS_EVERY_S = 15.0
 # The known bugs are replayed before the fuzzing begins, but for no longer than this, in case the
 # build hangs. The bisections at the end have the same limit.
 RECHECK_WITHIN_S = 1200.0
+LOOK_FOR_BUGS_EVERY_S = 30.0  # that other jobs have listed or reopened during the night
 
 
 @app.command(
@@ -105,7 +108,17 @@ def night(
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
     terms = _terms(fail_on, asked, rechecks)
     request = NightRequest(target, topologies, left_s, seed, events, count, terms)
-    report = _follow(client, client.start_night(request, digest))
+    job = client.start_night(request, digest)
+
+    def replay_later_bugs() -> None:
+        later = known.recheck(time.monotonic() + RECHECK_WITHIN_S)
+        rechecks.extend(later)
+        again = replace(request, seconds=0, terms=_terms(fail_on, asked, later))
+        # After any other ending, the same request might start a new night.
+        if later and patiently(partial(client.status, job.job)).state in (*OPEN_STATES, "done"):
+            patiently(partial(client.start_night, again, digest))
+
+    report = _follow(client, job, replay_later_bugs)
     fuzzed = [bug for bug, times in report.bugs if times]
     origins = known.bisect(fuzzed, time.monotonic() + RECHECK_WITHIN_S)
     verdict, seconds = report.verdict, time.monotonic() - began_s
@@ -138,7 +151,8 @@ def _terms(
     fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"]
 ) -> NightTerms:
     present = (each.bug.bug for each in rechecks if each.finding in ("back", "still-there"))
-    absent = (each.bug.bug for each in rechecks if each.finding in ("gone", "still-fixed"))
+    clean = (each for each in rechecks if each.finding in ("gone", "still-fixed"))
+    absent = (part for each in clean for part in each.parts)
     untold = [each for each in rechecks if each.finding == "inconclusive"]
     # One is enough to cost the night its verdict, so those that can do so most surely are kept.
     untold.sort(
@@ -148,7 +162,7 @@ def _terms(
     return NightTerms(fail_on, tuple(dict.fromkeys(asked)), tuple(present), reasons, tuple(absent))
 
 
-def _follow(client: "Client", job: Job) -> "NightReport":
+def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -> "NightReport":
     """Waits for the overnight fuzzing job to end, and returns its report.
 
     It prints progress meanwhile, less often into a log than on a terminal.
@@ -157,14 +171,20 @@ def _follow(client: "Client", job: Job) -> "NightReport":
     if job.is_open:
         note(f"The night is job {job.job}: {_address()}/jobs/{job.job}")
     report, told_s = partial(client.night, job.job), time.monotonic()
+    looked_s = told_s
 
     def tell(_job: Job) -> None:
-        nonlocal told_s
+        nonlocal told_s, looked_s
+        if time.monotonic() - looked_s >= LOOK_FOR_BUGS_EVERY_S:
+            patiently(replay_later_bugs)
+            looked_s = time.monotonic()
         if time.monotonic() - told_s >= every_s:
             note(_progress_of(patiently(report)))
             told_s = time.monotonic()
 
-    follow(client, job, tell)
+    ended = follow(client, job, tell)
+    if ended.state == "done" and ended.night and ended.night.undecided:
+        patiently(replay_later_bugs)
     return patiently(report)
 
 

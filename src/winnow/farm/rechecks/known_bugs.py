@@ -19,6 +19,7 @@ from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
@@ -58,6 +59,7 @@ class Recheck(Struct, frozen=True):
     bug: Bug  # as it is afterwards
     finding: Literal["gone", "back", "still-there", "still-fixed", "inconclusive"]
     reason: str
+    parts: tuple[str, ...] = ()  # those that the bug had before it was replayed
 
 
 class Origin(Struct, frozen=True):
@@ -76,6 +78,8 @@ class KnownBugs:
         self._key = key
         # Not under the night's key: another build may have been current since its first command.
         self._stored = client.store_build(target, "night")
+        self._handled: set[str] = set()  # the parts of bugs
+        self._has_begun = False
 
     def recheck(self, deadline_s: float) -> list[Recheck]:
         """Replays every known bug of this controller on the new build, and records which are fixed
@@ -83,33 +87,34 @@ class KnownBugs:
 
         It also replays those that this controller has had under its former names, or under any
         other while this name has no bug. It records nothing of them, since it may be a branch's.
+
+        A later call replays only the bugs that were listed, merged or reopened since. It records
+        nothing either: they may come from a newer build, and this one must not pass for their fix.
         """
-        name, listed = self._stored.target, self._sorted_bugs()
-        others = [bug for bug in listed if not bug.is_of(name) and bug.state != "muted"]
-        if others and any(bug.is_of(name) for bug in listed):
-            others = self._of_former_names(others)
 
         def recheck(bug: Bug) -> Recheck | None:
             is_own = bug.is_of(self._stored.target)
             try:
-                return (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
+                found = (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
             except BadInputError as error:  # such as a trace that is gone
-                return Recheck(bug, "inconclusive", str(error))
+                found = Recheck(bug, "inconclusive", str(error))
+            return found and replace(found, parts=bug.parts)
 
         # A check may split a bug, and others may be listed while it runs.
-        found: dict[str, Recheck | None] = {}
-        due = [*filter(self._is_in_doubt, listed), *others]
-        while due:
-            found.update(
-                zip((it.bug for it in due), _for_each(due, recheck, deadline_s), strict=True)
-            )
-            due = [
-                it for it in self._sorted_bugs() if it.bug not in found and self._is_in_doubt(it)
-            ]
-        return [*filter(None, found.values())]
+        rechecks, handled = list[Recheck](), {*self._handled}
+        while unhandled := [it for it in self._bugs() if not handled.issuperset(it.parts)]:
+            due = [bug for bug in unhandled if not self._is_known_in_it(bug)]
+            rechecks += filter(None, _for_each(due, recheck, deadline_s))
+            handled.update(part for bug in unhandled for part in bug.parts)
+        self._handled, self._has_begun = handled, True
+        return rechecks
 
-    def _sorted_bugs(self) -> list[Bug]:
-        return [bug for bug in self._client.bugs().bugs if bug.state != "unsorted"]
+    def _bugs(self) -> list[Bug]:
+        name = self._stored.target
+        listed = [bug for bug in self._client.bugs().bugs if bug.state != "unsorted"]
+        own = [bug for bug in listed if bug.is_of(name)]
+        others = [bug for bug in listed if not bug.is_of(name) and bug.state != "muted"]
+        return [*own, *(self._of_former_names(others) if own and others else others)]
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
         """Finds which stored build brought in each bug that was first seen in this build."""
@@ -125,13 +130,10 @@ class KnownBugs:
         new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
         return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
 
-    def _is_in_doubt(self, bug: Bug) -> bool:
-        """Whether this is a bug of this controller that needs replaying on this build.
-
-        An unfixed one last seen in it does not.
-        """
-        is_known = bug.state != "fixed" and bug.last_build == self._stored.build
-        return bug.is_of(self._stored.target) and not is_known
+    def _is_known_in_it(self, bug: Bug) -> bool:
+        """Whether this is an open bug of this controller that was last seen in this build."""
+        is_seen = bug.state != "fixed" and bug.last_build == self._stored.build
+        return is_seen and bug.is_of(self._stored.target)
 
     def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
         """Those that are older than this name's first night, if their name has had no night since.
@@ -177,7 +179,7 @@ class KnownBugs:
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
-        is_own = bug.is_of(self._stored.target)
+        may_record = bug.is_of(self._stored.target) and not self._has_begun
         is_still_fixed = was_fixed and verdict == "fixed"
         failures = self._client.bug(bug.bug).failures if is_still_fixed else []
         cleared = cleared_among(bug, failures)
@@ -190,7 +192,7 @@ class KnownBugs:
             try:
                 judged = as_judged_in(report, self._target)
                 leftovers = sort_leftovers(
-                    self._client, bug, judged, site, may_split=is_own, but_for=cleared
+                    self._client, bug, judged, site, may_split=may_record, but_for=cleared
                 )
             except NotFixedError as error:
                 leftovers, jobs = "", [*jobs, *error.jobs]
@@ -199,7 +201,7 @@ class KnownBugs:
             if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
                 return self._recheck(self._client.bug(bug.bug).bug, site)
             reason = f"{reason}. {leftovers}".rstrip(". ")
-        if is_own:
+        if may_record:
             build = self._stored.build
             check = FixCheck(verdict, build.label, reason[:1000], build.digest)
             # The same verdict is news again if another check has come in between.
@@ -208,7 +210,7 @@ class KnownBugs:
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
         if verdict == "fixed":
-            is_gone = bug.state == "fixed" or not is_own
+            is_gone = bug.state == "fixed" or not may_record
             return Recheck(bug, "gone" if is_gone else "still-there", reason)
         return _still_open(bug, verdict, reason, was_fixed)
 

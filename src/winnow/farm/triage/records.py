@@ -136,6 +136,11 @@ class Bug(Struct, frozen=True, kw_only=True):
         return target == self.target or target in self.other_targets
 
     @property
+    def parts(self) -> tuple[str, ...]:
+        """The ids of what a check of it covers. A later merge or return adds one."""
+        return self.bug, *self.merged, *self.returns
+
+    @property
     def name(self) -> str:
         return self.title or self.mistake or self.shape or self.symptom or self.invariant
 
