@@ -1,5 +1,6 @@
 """One machine's word does not make a bug come back, and a rare bug is not called fixed for that."""
 
+import math
 from collections.abc import Callable
 from itertools import cycle, islice
 from typing import Literal, cast
@@ -50,6 +51,9 @@ class PlayedFarm:
             submitted_unix_s=0.0,
         )
 
+    def fetch(self, _blob: str) -> bytes:
+        return TRACE.data
+
     def history(self, job: str) -> JobHistory:
         return JobHistory(job, list(self._rows[job]))
 
@@ -83,3 +87,23 @@ def test_a_bug_is_still_there_only_on_the_word_of_two_machines_and_never_fixed_a
         for (_, is_old), attempt in zip(wanted, site.run(orders), strict=True):
             (trial.old if is_old else trial.new).append(attempt)
     assert check.report().verdict == verdict and farm.made <= most_replays
+
+
+@pytest.mark.parametrize(
+    ("machines", "hitting", "deadline_s", "is_failing"),
+    [
+        ("abcd", "a", math.inf, False),
+        ("abcd", "a", -math.inf, False),
+        ("abcd", "ad", math.inf, True),
+        ("a", "a", math.inf, True),
+    ],
+    ids=["forged", "with no time to ask others", "borne out", "on a farm of one machine"],
+)
+def test_a_fix_sets_no_failure_apart_on_one_machines_word(
+    machines: str, hitting: str, deadline_s: float, is_failing: bool
+) -> None:
+    farm = PlayedFarm(machines, lambda machine, _: machine in hitting)
+    stored = StoredBuild(TARGET.name, build_of(TARGET), "b" * 64)
+    site = FarmReplays(cast(Client, farm), deadline_s=deadline_s, stored=[stored])
+    left = site.still_failing({"job": "a" * 64}, TARGET, 2)
+    assert (left.failing, left.unjudged) == ((["job"], []) if is_failing else ([], ["job"]))

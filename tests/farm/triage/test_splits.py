@@ -169,11 +169,14 @@ def test_one_bug_that_does_two_sorts_of_harm_has_one_entry() -> None:
     assert len(sorted_from(*results).bugs(0.0)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=BadInputError, reason="the split has left it no failure")
 def test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures(project: Project) -> None:
-    one, other = (project.fail(V1, cause) for cause in ("a1", "b1"))
-    old_id = project.bug(other).bug
+    one, other, third = (project.fail(V1, cause) for cause in ("a1", "b1", "c1"))
+    old_id = project.client.edit(other, BugEdit(ticket="NET-1")).bug
+    project.client.merge(third, other)
     project.client.merge(other, one)
     project.client.split(one, [other])
-    project.client.split(one, [])
-    assert project.bug(old_id)
+    assert project.bug(third) == project.bug(one) and not project.bug(one).ticket
+    for job in (one, other):
+        project.client.split(job, [])
+    assert project.bug(old_id) == project.bug(other) == project.restarted().bug(old_id)
+    assert project.bug(old_id).ticket == "NET-1"

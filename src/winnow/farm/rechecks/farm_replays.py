@@ -119,7 +119,12 @@ class FarmReplays:
                     except BadInputError:  # the retention has deleted it
                         unreplayable.add(name)
                 for name in (each for each in waiting if each not in unreplayable):
-                    runs = [self._attempts_of(self._ended(jobs[name, it]), times) for it in stored]
+                    runs = [
+                        self._with_second_witness(
+                            self._ended(jobs[name, each]), ReplayRequest(blobs[name], times, each)
+                        )
+                        for each in stored
+                    ]
                     attempts = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
                     outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
             if time.monotonic() > self.deadline_s:
@@ -146,7 +151,7 @@ class FarmReplays:
         new guise. One that comes earlier is taken for another bug, since a long run passes many.
         """
         seen = attempt.violation
-        if attempt.cause is Reason.UNFIT_JUDGE:
+        if attempt.cause is Reason.UNFIT_JUDGE or attempt.is_unconfirmed:
             return "doubted"
         has_ended_early = attempt.outcome == "missed" and seen and not attempt.is_played_out
         if not (has_ended_early or attempt.doubted_violation):
@@ -244,8 +249,10 @@ class FarmReplays:
         while len(witnesses := set(voices("reproduced"))) == 1:
             present = (each for each in self._client.workers().workers if each.state == "present")
             has_others = any(voice_of(each.machine) not in witnesses for each in present)
-            if not (more_times and has_others) or time.monotonic() > self.deadline_s:
+            if not (more_times and has_others):
                 return sum(each not in witnesses for each in voices("missed")) >= _MISSES_TO_DOUBT
+            if time.monotonic() > self.deadline_s:
+                return True
             more = self._ended(self._start(replace(request, times=more_times.pop(0))))
             rows += self._client.history(more.job).attempts
         return False

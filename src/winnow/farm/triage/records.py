@@ -256,6 +256,7 @@ class Split(Struct, frozen=True, tag=True):
     # results go too, and so do the roads of those, unless the old bug has them among `roads_left`.
     traces: tuple[str, ...] = ()
     roads_left: tuple[RoadInPile, ...] = ()
+    emptied: tuple[str, ...] = ()  # merged bugs that lose all failures. Their ids and notes go too
 
 
 class Checked(Struct, frozen=True, tag=True):

@@ -150,12 +150,14 @@ class Triage:
                         "lists them, and `winnow submit` gives one a job)"
                     )
             split = self.sorter.split_of(digest(key), found.bug, whole, with_roads, is_news)
-            if found.state != "unsorted" and not self.sorter.keeps_a_failure(split):
+            emptied = () if found.state == "unsorted" else self.sorter.emptied_by(split)
+            # Only a person may take back what a person has merged.
+            if found.bug in emptied or (emptied and is_news):
                 raise BadInputError(
                     f"bug {bug}, or one that was merged into it, would have no failure of its own "
                     "(leave it one that was minimized, or undo the merge)"
                 )
-            return split
+            return replace(split, emptied=emptied)
 
         decision = await self._record(decide, key, by)
         assert isinstance(decision, records.Split | records.Unmerged)

@@ -83,6 +83,7 @@ class Sorter:
         self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
+        self._emptied: set[str] = set()  # these stay merged into the bugs that took their failures
         self._explanations = Explanations()
         self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
         self._ended: dict[LookAlikes, list[str]] = defaultdict(list)  # results and duplicates
@@ -144,7 +145,8 @@ class Sorter:
             case records.Merged(bug, into) if self.resolve(bug) != self.resolve(into):
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
             case records.Unmerged(bug):
-                self._merged_into = {it: to for it, to in self._merged_into.items() if to != bug}
+                merges = self._merged_into.items()
+                self._merged_into = {it: to for it, to in merges if to != bug or it in self._emptied}
             case records.Split() as split:
                 self._take_split(split, entry.unix_s)
         if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):
@@ -158,6 +160,11 @@ class Sorter:
             done = (it for it in named if it.failure.shape and it.failure.ended_unix_s <= unix_s)
             split = replace(split, roads=tuple(each.road for each in done))
         self._splits.take_split(split)
+        self._emptied.update(split.emptied)
+        for pile in self._merged_into.keys() - self._emptied:
+            if self._merged_into[pile] in split.emptied:
+                self._merged_into[pile] = split.out_of
+        self._merged_into |= dict.fromkeys(split.emptied, split.bug)
         for each in self._members.values() if split.traces else ():
             if each.failure.shape and not each.failure.is_in_doubt:
                 self._splits.take_result(each.trace, each.road)
@@ -271,9 +278,8 @@ class Sorter:
         """
         return job in self._members and job in self._summary(self._pile_of[job]).best_of_parts()
 
-    def keeps_a_failure(self, split: records.Split) -> bool:
-        """Whether a failure is sure to stay in the bug that is split. Unless a person asks for the
-        split, one must also stay in each merged bug, whose id and notes would be left with nothing.
+    def emptied_by(self, split: records.Split) -> tuple[str, ...]:
+        """The bugs in which no failure is sure to stay: the one that is split, or merged ones.
 
         A duplicate is not sure to, since it follows the results that explain it.
         """
@@ -288,12 +294,9 @@ class Sorter:
                 for each in left
             )
 
-        merged = (
-            it
-            for it in self._summary(split.out_of).bug.merged
-            if split.is_news and keeps_one(it, (), ())
-        )
-        return all(keeps_one(pile, split.jobs, split.roads) for pile in (split.out_of, *merged))
+        merged = (it for it in self._summary(split.out_of).bug.merged if keeps_one(it, (), ()))
+        piles = split.out_of, *merged
+        return tuple(it for it in piles if not keeps_one(it, split.jobs, split.roads))
 
     def news(self) -> list[News]:
         """The announcements that the webhook has yet to be sent: bugs that are new, fixed or back.

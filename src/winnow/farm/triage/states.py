@@ -39,6 +39,8 @@ from winnow.farm.triage.records import Bug, BugState, Entry, Failure, FixCheck, 
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.projects import begin_alike
 
+_TRAVELLING_NOTES = ("title", "ticket", "owner")  # these follow a bug's failures, unlike a mute
+
 
 class _Sighting(NamedTuple):
     """A failure, or a check that found the bug still there."""
@@ -98,6 +100,13 @@ class _Notes:
     def since_its_merge(self, checks: Iterable[tuple[FixCheck, float]]) -> _Checks:
         return [it for it in checks if not self.checks_of_piles or it[1] > self.merged_unix_s]
 
+    def hand_over(self, edits: Mapping[str, str], heir: "_Notes") -> None:
+        """Gives the edits of a bug that was merged into this one to the bug with its failures."""
+        for name in _TRAVELLING_NOTES:
+            heir.edits[name] = heir.edits.get(name) or edits.get(name, "")
+            if edits.get(name) and self.merged_edits.get(name) == edits[name]:
+                del self.edits[name], self.merged_edits[name]
+
 
 class BugStates:
     def __init__(self) -> None:
@@ -151,14 +160,16 @@ class BugStates:
                 self.told.add(key)
             case records.Merged(bug, into):
                 source, dest = self._notes[bug], self._notes[into]
-                for name in ("title", "ticket", "owner"):
+                for name in _TRAVELLING_NOTES:
                     if not dest.edits.get(name):
                         dest.edits[name] = dest.merged_edits[name] = source.edits.get(name, "")
                 if not dest.checks_of_piles:
                     dest.checks_when_alone = dest.checks
                 dest.checks_of_piles = self._checks_by_pile(into) | self._checks_by_pile(bug)
                 dest.checks, dest.merged_unix_s = [], entry.unix_s
-            case records.Split(made, out_of=bug, is_news=is_news):
+            case records.Split(made, out_of=bug, is_news=is_news, emptied=emptied):
+                for pile in emptied:
+                    self._notes[bug].hand_over(self._notes[pile].edits, self._notes[made])
                 self._notes[bug].regroupings.append(_Regrouping(entry.unix_s))
                 self._notes[made].split_unix_s = entry.unix_s if is_news else None
                 self._notes[made].inherited = self._clean_checks_of_all(bug)
