@@ -141,6 +141,7 @@ class LostRun(Struct, frozen=True, array_like=True):
     seed: int  # of its shift
     number: int  # in that shift
     seconds: float  # for which it may have gone on
+    has_followers: bool = False  # further runs of its shift may have begun in that time, unreported
 
 
 class LeaseAccount(Struct, frozen=True, omit_defaults=True):
@@ -159,8 +160,8 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     is_lost: bool = False  # it was closed because its coordinator had gone
     clean_on: dict[str, int] = {}  # the clean runs of its busiest machines, by `tag_of` each
     owed: tuple[LostRun, ...] = ()  # the lost runs that have yet to be made again
-    made_again: int = 0  # how many have been
-    taken_over: tuple[LostRun, ...] = ()  # those of them that another account has as `owed`
+    taken_over: tuple[LostRun, ...] = ()  # those that another account owes, and this has made
+    report: int = 0  # the number of the entry in the night's log that it is from
 
 
 class Night(Struct, frozen=True, kw_only=True):
@@ -199,6 +200,7 @@ class Night(Struct, frozen=True, kw_only=True):
     reports_read: int = 0  # `leases` has the reports in so many entries of its log
     shifts_booked: int = 0  # and `book` has the shifts in so many
     has_packs: bool = False
+    late_packs: int = 0  # rises with each that is handed in after its end
     packed: int = 0  # the failures that came in packs, and have been counted
     unsaved: tuple[str, ...] = ()  # the failing traces that `leases` name, and that have not come
 

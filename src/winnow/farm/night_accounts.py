@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
 from winnow.farm.blame import joined
-from winnow.farm.jobs import Job, LeaseAccount, Night, Span
+from winnow.farm.jobs import Job, LeaseAccount, LostRun, Night, Span
 from winnow.farm.messages import complaint_in
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
@@ -43,6 +43,7 @@ def account_of(job: Job) -> LeaseAccount:
 def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
     outcomes, setbacks, clean_on = OutcomeTally(), Counter[str](), Counter[str]()
     taken_over = dict.fromkeys(run for each in accounts for run in each.taken_over)
+    owed = dict.fromkeys(run for each in accounts for run in each.owed)
     for each in accounts:
         outcomes.absorb(each.outcomes)
         setbacks.update(each.setbacks)
@@ -58,9 +59,8 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
         faults=tuple(trace for each in accounts for trace in each.faults)[:MOST_EXAMPLES],
         shifts=sum(each.shifts for each in accounts),
         clean_on=dict(clean_on.most_common(_MOST_MACHINES)),
-        owed=tuple(run for each in accounts for run in each.owed if run not in taken_over),
-        made_again=sum(each.made_again for each in accounts),
-        taken_over=tuple(taken_over),
+        owed=tuple(run for run in owed if run not in taken_over),
+        taken_over=tuple(run for run in taken_over if run not in owed),
     )
 
 
@@ -84,11 +84,12 @@ def without_the_word_of(revoked: Iterable[str], account: LeaseAccount) -> LeaseA
     return replace(account, outcomes=runs, clean_on=others)
 
 
-def cut_off(account: LeaseAccount, why: RunOutcome) -> LeaseAccount:
+def cut_off(account: LeaseAccount, why: RunOutcome, owed: Iterable[LostRun] = ()) -> LeaseAccount:
     """The account once its shifts can report no more. Each has lost the run that it was making."""
     lost = OutcomeTally()
     lost.add(why, account.shifts)
-    return replace(summed([account, LeaseAccount(outcomes=lost)]), shifts=0, is_closed=True)
+    losses = LeaseAccount(outcomes=lost, owed=tuple(owed))
+    return replace(summed([account, losses]), shifts=0, is_closed=True)
 
 
 def spans_of(jobs: Iterable[Job]) -> Iterable[Span]:

@@ -2,8 +2,8 @@
 
 A lack of bugs is good news only if the work that was asked for was done, and could have failed. One
 run that ended unknown is a gap, since it may be the only sign of a bug. So is one that was lost
-with its worker, until it has been made again. Other lost runs say nothing about the build, and a
-large farm always has some, so they matter only if they are many.
+with its worker or its coordinator, until it has been made again. A large farm always loses some
+runs, so beyond that they matter only if they are many.
 """
 
 from collections.abc import Collection, Iterator
@@ -25,10 +25,6 @@ def allowed_lost_share(report: NightReport) -> float:
     """A night with a count of runs makes each lost one again, so it may lose any number."""
     night = report.job.night
     return 1.0 if night and night.most_campaigns else ALLOWED_LOST_SHARE
-
-
-def runs_lost_for_good(report: NightReport) -> int:
-    return max(report.outcomes.count("lost") - account_of_leases(report.job.night).made_again, 0)
 
 
 def findings_of(report: NightReport) -> list[str]:
@@ -99,13 +95,13 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
             f"Most of the workers' time went unreported: judged runs cover only "
             f"{report.judged_s:,.0f} of the {report.spent_s:,.0f} s that they spent on fuzzing."
         )
-    if owed := len(account_of_leases(night).owed):
-        yield f"Lost with a worker, and not made again: {counted(owed, 'run')}."
     lost, total = report.outcomes.count("lost"), report.outcomes.total
-    if runs_lost_for_good(report) > ALLOWED_LOST_SHARE * total:
+    if lost > ALLOWED_LOST_SHARE * total:
         reasons = ((it, n) for it, n in report.outcomes.runs.items() if it.ending == "lost")
         why = ", ".join(f"{times:,} {reason}" for reason, times in reasons)
         yield f"{lost:,} of its {total:,} runs were lost ({why}), which is too many."
+    if owed := len(account_of_leases(night).owed):
+        yield f"Lost with a worker or a coordinator, and not made again: {counted(owed, 'run')}."
 
 
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:

@@ -10,12 +10,7 @@ from collections.abc import Sequence
 
 from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import JobVerdict
-from winnow.farm.night_complaints import (
-    allowed_lost_share,
-    complaints_about,
-    findings_of,
-    runs_lost_for_good,
-)
+from winnow.farm.night_complaints import allowed_lost_share, complaints_about, findings_of
 from winnow.farm.triage.records import Bug
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 from winnow.trace.words import counted
@@ -48,7 +43,7 @@ def judge_night(report: NightReport, known: Sequence[Bug] = ()) -> JobVerdict:
         weighed.add(CLEAN if reason is Reason.VIOLATION else RunOutcome(reason), runs)
     weighed.add(RunOutcome(Reason.VIOLATION), len(alarms))
     weighed.add(RunOutcome(Reason.NOTHING_JUDGED), len(complaints))
-    verdict = weighed.verdict(allowed_lost_share=1.0)  # too many lost runs are a complaint
+    verdict = weighed.verdict(allowed_lost_share(report))
     return JobVerdict(
         verdict.name,
         verdict.night_exit_status,
@@ -115,10 +110,8 @@ def _amount_judged(report: NightReport) -> str:
         text += f", {unknown:,} unknown"
     if lost := runs.count("lost"):
         allowed = allowed_lost_share(report)
-        for_good = runs_lost_for_good(report)
-        share = f": {for_good / runs.total:.1%}, where {allowed:.0%} may be" if allowed < 1 else ""
-        again = f" and {lost - for_good:,} made again" if for_good < lost else ""
-        text += f", {lost:,} lost{again}{share}"
+        share = f": {lost / runs.total:.1%}, where {allowed:.0%} may be" if allowed < 1 else ""
+        text += f", {lost:,} lost{share}"
     return f"{text})."
 
 

@@ -142,6 +142,18 @@ class Nights:
         if night_id not in self.open:
             self._unfinished[night_id] = _now_s()
 
+    async def note_pack(self, night_id: str) -> None:
+        """Changes the record of an ended night, so that its log is read again even if we die."""
+
+        def change(job: Job) -> Job:
+            assert job.night is not None
+            return job.with_night(late_packs=job.night.late_packs + 1)
+
+        await self._catalog.refresh()
+        self.note_late_work(night_id)
+        if night_id not in self.open:
+            await self._catalog.update(night_id, change)
+
     def late_work_of(self, night_id: str) -> int:
         return self._late_work[night_id]
 
@@ -435,10 +447,14 @@ class Nights:
         leases, read = dict(night.leases), night.reports_read
         while read < log.length and not job.verdict:
             entries, read = await log.entries_from(read)
-            leases |= {it.session: it.account for it in entries.values() if isinstance(it, Worked)}
+            for number, entry in entries.items():
+                if isinstance(entry, Worked):
+                    leases[entry.session] = replace(entry.account, report=number)
         for session in gone if job.is_open else ():
             if not leases[session].is_closed:
-                leases[session] = replace(cut_off(leases[session], COORDINATOR_LOST), is_lost=True)
+                last = await log.last_report_of(session, leases[session])
+                closed = cut_off(last.account, COORDINATOR_LOST, last.under_way)
+                leases[session] = replace(closed, is_lost=True)
         if job.is_open:
             leases = {it: without_the_word_of(self.revoked, leases[it]) for it in leases}
         packed = max(sum(it.count for it in self._triage.packed.classes_of(job.job)), night.packed)

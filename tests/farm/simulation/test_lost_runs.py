@@ -108,6 +108,40 @@ def test_a_lost_run_is_made_again_though_its_coordinator_dies_next(
     world.run(story())
 
 
+@pytest.mark.parametrize("at_s", [0, 1, 15, 21, 22, 35, 150, 165])
+def test_a_run_is_made_again_though_its_worker_and_its_coordinator_are_lost_at_once(
+    world: World, runs: Runs, at_s: float
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        night = await _start(world, replace(SHORT, seconds=400))
+        await world.until(lambda: runs.begun, within_s=30)
+        await asyncio.sleep(at_s)
+        for node in (*world.workers, world.coordinators.pop()):
+            node.machine.is_dead = True
+        await world.start(coordinators=2, workers=3)
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.begun.keys() == runs.ended.keys()
+
+    world.run(story())
+
+
+def test_a_night_does_not_pass_if_nobody_is_left_to_make_a_lost_coordinators_runs(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(175)
+        for node in (*world.workers, world.coordinators.pop()):
+            node.machine.is_dead = True
+        await world.start(coordinators=1, workers=0)
+        verdict = await _verdict_on(world, night)
+        assert verdict.name == "unjudged" and "not made again" in verdict.complaints[0]
+
+    world.run(story())
+
+
 def test_a_run_whose_failing_trace_went_with_its_machine_is_known_and_made_again(
     world: World, runs: Runs
 ) -> None:
@@ -123,7 +157,7 @@ def test_a_run_whose_failing_trace_went_with_its_machine_is_known_and_made_again
     world.run(story())
 
 
-def test_a_night_passes_on_machines_that_last_for_only_a_few_runs(world: World, runs: Runs) -> None:
+def test_lost_runs_can_be_too_many_though_each_was_made_again(world: World, runs: Runs) -> None:
     async def story() -> None:
         await world.start(coordinators=1, workers=4)
         night = await _start(world, SHORT)
@@ -132,7 +166,7 @@ def test_a_night_passes_on_machines_that_last_for_only_a_few_runs(world: World, 
             world.workers.pop(0).machine.is_dead = True
             world.workers.append(world.new_worker())
         verdict = await _verdict_on(world, night)
-        assert verdict.name == "passed", verdict
+        assert verdict.name == "unjudged" and "too many" in verdict.complaints[0]
         assert runs.begun.keys() == runs.ended.keys()
 
     world.run(story())

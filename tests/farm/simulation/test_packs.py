@@ -19,19 +19,20 @@ from tests.farm.simulation.world import Node, World
 from winnow.farm.coordinator import pack_sorting
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import NotFoundError, Receipt
-from winnow.farm.messages import Audit, Audited, Outcome, Task
+from winnow.farm.messages import Audit, Audited, Found, Outcome, Task
 from winnow.farm.night_accounts import summed
 from winnow.farm.night_complaints import remarks_on
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
 from winnow.farm.packs.counts import read_counts
 from winnow.farm.packs.duplicates import list_duplicates, unpack_duplicates
-from winnow.farm.packs.file import MAGIC
+from winnow.farm.packs.file import MAGIC, looks_of, make_pack
 from winnow.farm.packs.intake import PackIntake
 from winnow.farm.records.night_log import Entry, PackSaved
 from winnow.farm.teams import Commission
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
 from winnow.minimize.search import Limits
+from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 
 # ruff: noqa: F811
@@ -448,5 +449,27 @@ def test_a_teams_packed_failures_are_among_its_own_bugs_only(world: World, flood
         await _ended(world, night.job)
         assert await world.ask(counts) == [0, len(flood.found)]
         assert {job.team for job in _jobs(world, "minimize")} == {"red"}
+
+    world.run(story())
+
+
+def test_a_pack_that_comes_after_its_night_is_counted_though_its_coordinator_then_dies(
+    world: World, flood: Flood
+) -> None:
+    async def story() -> None:
+        await flood.start()
+        night = await _start(world, replace(REQUEST, seconds=60))
+        await _ended(world, night)
+        await asyncio.sleep(120)
+        before = (await _report(world, night)).failing_runs
+        trace = standin_trace(flood.bug("common"), "flood", "late")
+        pack = make_pack(night, [(trace, looks_of(parse_cover(trace)))])
+        found = Found("a.agent.late", night, blob_id(pack), is_pack=True, enclosed=pack)
+        taker, *others = world.coordinators
+        world.coordinators = [taker]
+        await world.ask(lambda farm: farm._take_finding(found))
+        taker.machine.is_dead, world.coordinators = True, others
+        await asyncio.sleep(120)
+        assert (await _report(world, night)).failing_runs == before + 1
 
     world.run(story())

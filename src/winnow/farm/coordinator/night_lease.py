@@ -5,6 +5,7 @@ leave for that, so the loss of a coordinator costs only the runs that its own wo
 
 A lease reports to the night's log before it starts its first shift, and once more after its last
 has ended. So the night, which waits until every lease that it knows of is closed, misses none.
+Each report names the runs that may be made before the next. If that never comes, they are owed.
 """
 
 import asyncio
@@ -45,9 +46,10 @@ class NightLease:
         self._act = act
         self._log = farm.nights.log_of(night.job)
         self._run: NightRun | None = None
+        self._slots = 0
         # What this session had before its present run. A night on one machine reuses its session.
-        earlier = night.night.leases.get(farm.session, LeaseAccount())
-        self._earlier = self._reported = cut_off(earlier, COORDINATOR_LOST)
+        earlier = night.night.leases.get(farm.session, LeaseAccount(is_closed=True))
+        self._earlier = self._reported = earlier
         self._ended: list[EndedShift] = []
         self._reported_s = -math.inf
         self._stalls: list[Span] = []
@@ -57,6 +59,8 @@ class NightLease:
         """Runs until the night has ended."""
         watching = start_watched(self._watch_for_stalls())
         try:
+            if not self._earlier.is_closed:
+                await insist(self._close_the_earlier_account, "a night")
             while (job := self._farm.catalog.get(self._night_id)) and job.is_open:
                 await self._look(job)
                 await asyncio.sleep(LOOK_EVERY_S)
@@ -66,6 +70,11 @@ class NightLease:
         if not self._reported.is_closed:  # it was cancelled, or could wait no longer
             await self._report(is_closed=True)
             self._farm.nights.note_late_work(self._night_id)
+
+    async def _close_the_earlier_account(self) -> None:
+        await self._log.refresh()
+        last = await self._log.last_report_of(self._farm.session, self._earlier)
+        self._earlier = cut_off(last.account, COORDINATOR_LOST, last.under_way)
 
     async def _watch_for_stalls(self) -> None:
         """A shift counts from its start to its end, though nobody has seen it work meanwhile if
@@ -83,7 +92,8 @@ class NightLease:
     def give_up_workers(self) -> None:
         """Stops every shift, as a coordinator must that cannot save what they report."""
         if run := self._run:
-            self._earlier = cut_off(summed([self._earlier, run.account()]), COORDINATOR_LOST)
+            account = summed([self._earlier, run.account()])
+            self._earlier = cut_off(account, COORDINATOR_LOST, run.runs_under_way(0))
             self._take_what_has_ended(run)
             self._run = None
             self._farm.dispatcher.drop(run)
@@ -95,13 +105,16 @@ class NightLease:
         is_fuzzing = job.state == "running" and night.is_fuzzing(farm.storage.ledger.unix_s())
         if self._run and self._run.is_over:
             self.give_up_workers()
-        if is_fuzzing and (self._reported.is_closed or self._run is None):
+        # If it asked for all workers, the coordinator that asked first would have to serve all.
+        workers = farm.dispatcher.scheduler.workers / max(len(farm.present()), 1)
+        slots_before, self._slots = self._slots, (math.ceil(_SLACK * workers) + 1) * is_fuzzing
+        if self._run is None and (is_fuzzing or self._runs_without_a_shift(night)):
             await self._report(is_closed=False)
-            self._run = self._run or self._adopt(job)
+            self._run, slots_before = self._adopt(job), 0
+        if self._slots > slots_before:
+            await self._report(is_closed=False)  # with the seeds of the shifts that will fill them
         if run := self._run:
-            # If it asked for all workers, the coordinator that asked first would have to serve all.
-            workers = farm.dispatcher.scheduler.workers / max(len(farm.present()), 1)
-            run.night, run.slots = night, (math.ceil(_SLACK * workers) + 1) * is_fuzzing
+            run.night, run.slots = night, self._slots
             run.take_over(self._runs_without_a_shift(night))
             self._take_what_has_ended(run)
         is_closed = not is_fuzzing and not (run and run.shifts)
@@ -123,7 +136,7 @@ class NightLease:
             LeaseAccount(owed=it.owed if is_home and it.is_lost else (), taken_over=it.taken_over)
             for it in others
         ]
-        return summed([self._earlier, *debts]).owed
+        return () if night.is_futile else summed([self._earlier, *debts]).owed
 
     def _adopt(self, job: Job) -> NightRun:
         assert job.night is not None
@@ -148,7 +161,11 @@ class NightLease:
         self._note_any_stall()
         accounts = [self._earlier, LeaseAccount(stalls=tuple(self._stalls))]
         unsaved_among = partial(self._farm.nights.unsaved_among, self._night_id)
+        under_way: list[LostRun] = []
         if self._run:
+            soon_s, at_last_s = (each + 2 * LOOK_EVERY_S for each in REPORT_AFTER_S)
+            under_way += self._run.runs_under_way(at_last_s)
+            under_way += self._run.next_shifts(self._slots, at_last_s, soon_s)
             self._run.has_shifts_news = self._run.has_bad_news = False
             self._run.forget_saved_traces(unsaved_among)
             accounts.append(self._run.account())
@@ -158,6 +175,7 @@ class NightLease:
         account.outcomes.unsaved = unsaved_among(account.outcomes.unsaved)
         ended = tuple(self._ended[:_MOST_SHIFTS_IN_A_REPORT])
         del self._ended[: len(ended)]
-        report, tries = Worked(uuid.uuid4().hex, self._farm.session, account, ended), iter([True])
+        report = Worked(uuid.uuid4().hex, self._farm.session, account, ended, tuple(under_way))
+        tries = iter([True])
         await insist(lambda: self._log.add(report, is_first_try=next(tries, False)), "a night")
         self._reported, self._reported_s = account, asyncio.get_running_loop().time()

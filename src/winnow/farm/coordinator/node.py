@@ -415,7 +415,7 @@ class Coordinator:
             receipt = Receipt(found.trace, None)
             if found.is_pack:
                 await self._pack_intake.take(found)
-                self.nights.note_late_work(found.campaign)
+                await self.nights.note_pack(found.campaign)
             elif not await self.packs.has(found.campaign, found.trace):
                 receipt = await self.frontend.take_finding(found.campaign, found.trace, machine)
         except (NoSuchBlobError, BadInputError) as error:

@@ -21,7 +21,7 @@ import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.jobs import Job, LeaseAccount
+from winnow.farm.jobs import Job, LeaseAccount, LostRun
 from winnow.farm.messages import in_batches
 from winnow.farm.records.digest_set import DigestSet
 from winnow.farm.records.shared_read import SharedRead
@@ -86,6 +86,7 @@ class Worked(Struct, frozen=True, tag=True):
     session: str
     account: LeaseAccount  # which replaces that of the session's earlier reports
     ended: tuple[EndedShift, ...] = ()  # since its last report
+    under_way: tuple[LostRun, ...] = ()  # the runs that are owed if this report stays its last
 
 
 class Volume(Struct, frozen=True, omit_defaults=True):
@@ -190,6 +191,17 @@ class NightLog:
             except (NoSuchBlobError, DamagedError) as error:
                 logger.error("a part of the log %s is lost: %s", self._name, error)
         return dict(enumerate(entries[first - start :], first)), max(end, first)
+
+    async def last_report_of(self, session: str, known: LeaseAccount) -> Worked:
+        """The report that an account is from, or else a later one of that coordinator."""
+        report, read = Worked("", session, known), known.report
+        while read < self.length:
+            entries, read = await self.entries_from(read)
+            own = [
+                it for it in entries.values() if isinstance(it, Worked) and it.session == session
+            ]
+            report = own[-1] if own else report
+        return report
 
     async def archive(self) -> None:
         """Moves the entries that are in the ledger into a volume."""

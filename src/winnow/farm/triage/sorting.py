@@ -146,7 +146,9 @@ class Sorter:
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
             case records.Unmerged(bug):
                 merges = self._merged_into.items()
-                self._merged_into = {it: to for it, to in merges if to != bug or it in self._emptied}
+                self._merged_into = {
+                    it: to for it, to in merges if to != bug or it in self._emptied
+                }
             case records.Split() as split:
                 self._take_split(split, entry.unix_s)
         if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):

@@ -10,9 +10,10 @@ that run is *owed* until the shift's next worker has made it again from its seed
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import count
 
 from msgspec.structs import replace
 
@@ -47,18 +48,27 @@ class _Shift:
     run: CampaignRun
     started_unix_s: float
     task_began_s: float = 0.0
+    task_ends_s: float = math.inf
     account: LeaseAccount = field(default_factory=LeaseAccount)  # as of its latest news
     runs_made: int = 0  # in its earlier tasks
     reported: OutcomeTally = field(default_factory=OutcomeTally)  # of its present task
     run_began_s: float = 0.0
     machine: str = ""  # of its latest task
     owed: LostRun | None = None
+    owed_s: float = 0.0  # the part of that run's `seconds` which has yet to be made up for
+    is_taken_over: bool = False  # it only makes up for a shift that went with its coordinator
 
     @property
     def next_run(self) -> int:
         """The number of the first run whose outcome, or whose failing trace, the farm may lack."""
         made = self.reported.total - len(self.reported.unsaved)
         return self.runs_made + (made if 0 < made <= MOST_RUNS else 0)
+
+    def run_lost_at(self, at_s: float) -> LostRun:
+        campaign, ran_s = self.run.job.campaign, min(at_s, self.task_ends_s) - self.run_began_s
+        assert campaign is not None
+        seconds = math.ceil(max(ran_s, 0) + CALL_EVERY_S)
+        return LostRun(campaign.topology, campaign.seed, self.next_run, seconds)
 
 
 class NightRun(JobRun):
@@ -88,9 +98,10 @@ class NightRun(JobRun):
         self._at_work: dict[str, _Shift] = {}  # by the id of its task
         self._waiting: dict[_Shift, None] = {}  # those that have had a task, and need another
         self._begun = 0
+        self._drawn = count()
         self._owed: dict[LostRun, None] = {}  # those that its own workers have lost
         self._taken_over: dict[LostRun, bool] = {}  # those of others, and whether they were made
-        self._made_again = 0
+        self._announced: deque[LostRun] = deque()  # the first runs of its next shifts
         self._clean_on: Counter[str] = Counter()  # runs, by machine
 
     @property
@@ -109,7 +120,6 @@ class NightRun(JobRun):
             blame=account.blame and account.blame.but_for(self._census.revoked),
             shifts=self.shifts,
             owed=tuple(self._owed),
-            made_again=self._made_again,
             taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
         )
 
@@ -117,9 +127,32 @@ class NightRun(JobRun):
         """Begins a shift for each of these runs, whose own shifts went with their coordinator."""
         for lost in owed:
             if lost not in self._taken_over:
-                shift = self._shift_on(lost.topology, lost.seed)
-                shift.runs_made, shift.owed = lost.number, lost
-                self._taken_over[lost], self._waiting[shift] = False, None
+                self._make_up_for(lost, lost.number, lost.seconds)
+
+    def _make_up_for(self, lost: LostRun, runs_made: int, seconds: float) -> None:
+        shift = self._shift_on(lost.topology, lost.seed)
+        shift.runs_made, shift.owed, shift.owed_s = runs_made, lost, seconds
+        shift.is_taken_over = True
+        self._taken_over[lost], self._waiting[shift] = False, None
+
+    def runs_under_way(self, within_s: float) -> Iterator[LostRun]:
+        """Yields what each shift would owe if it were lost at some moment in that time."""
+        left_s = max(self.night.fuzz_until_unix_s - self._farm_time(), 0)
+        for shift in (*self._at_work.values(), *(self._waiting if within_s else ())):
+            if not shift.is_taken_over:
+                lost = shift.run_lost_at(self._now_s + min(within_s, left_s))
+                yield replace(lost, number=lost.number + bool(shift.owed), has_followers=True)
+
+    def next_shifts(self, slots: int, within_s: float, seconds: float) -> list[LostRun]:
+        """Decides on the shifts that may begin in that time, and gives their first `seconds`."""
+        ending = sum(it.task_ends_s <= self._now_s + within_s for it in self._at_work.values())
+        while len(self._announced) < slots - self.shifts + ending:
+            self._announced.append(self._draw_a_shift(seconds))
+        return [*self._announced] if slots else []
+
+    def _draw_a_shift(self, seconds: float = 0) -> LostRun:
+        in_turn, number = self.night.topologies_in_turn, next(self._drawn)
+        return LostRun(in_turn[number % len(in_turn)], self._first_seed + number, 0, seconds, True)
 
     def forget_saved_traces(
         self, unsaved_among: Callable[[Iterable[str]], tuple[str, ...]]
@@ -146,8 +179,8 @@ class NightRun(JobRun):
         return self._start(self._new_shift(), place) if self._free_slots else None
 
     def _new_shift(self) -> _Shift:
-        in_turn = self.night.topologies_in_turn
-        return self._shift_on(in_turn[self._begun % len(in_turn)], self._first_seed + self._begun)
+        first = self._announced.popleft() if self._announced else self._draw_a_shift()
+        return self._shift_on(first.topology, first.seed)
 
     def _shift_on(self, topology: str, seed: int) -> _Shift:
         campaign = Campaign(self.night.plans[topology], seed, self.night.events, topology)
@@ -168,23 +201,28 @@ class NightRun(JobRun):
         self.tasks, self.has_begun = len(self._at_work), True
         shift.run_began_s, shift.machine = self._now_s, place.machine
         if isinstance(work := task.work, Fuzz):
-            more_s = max(shift.owed.seconds - work.seconds, 0) if shift.owed else 0
-            work = replace(work, runs_made=shift.runs_made, seconds=work.seconds + more_s)
-            task = replace(task, work=work, limit_s=task.limit_s + more_s)
+            seconds = max(shift.owed_s, 0 if shift.is_taken_over else work.seconds)
+            shift.task_ends_s, limit_s = (
+                self._now_s + seconds,
+                task.limit_s + seconds - work.seconds,
+            )
+            work = replace(work, runs_made=shift.runs_made, seconds=seconds)
+            task = replace(task, work=work, limit_s=limit_s)
         return replace(task, job=self.job.part_of or "")
 
-    def _note_runs(self, shift: _Shift, runs: OutcomeTally) -> None:
+    def _note_runs(self, shift: _Shift, runs: OutcomeTally, has_lasted: bool = False) -> None:
         more = runs.count("clean") - shift.reported.count("clean")
         self._clean_on[tag_of(shift.machine)] += max(more, 0)
         run_before, shift.reported = shift.next_run, runs
         if shift.next_run > run_before:
+            shift.owed_s -= self._now_s - shift.run_began_s
             shift.run_began_s = self._now_s
-        if shift.owed and runs.total > runs.count("lost"):
+        has_more = shift.owed and shift.owed.has_followers and shift.owed_s > 0 and not has_lasted
+        if shift.owed and runs.total > runs.count("lost") and not has_more:
             self._owed.pop(shift.owed, None)
             if shift.owed in self._taken_over:
                 self._taken_over[shift.owed] = True
-            self._made_again += 1
-            shift.owed, self.has_shifts_news = None, True
+            shift.owed, shift.owed_s, self.has_shifts_news = None, 0, True
 
     def take_report(self, task: Task, runs: OutcomeTally, now_s: float) -> bool:
         shift = self._at_work[task.id]
@@ -200,10 +238,8 @@ class NightRun(JobRun):
         shift, work = self._at_work[task.id], task.work
         shift.run.note_vanished(task, reason)
         if isinstance(work, Fuzz) and not shift.owed:
-            ran_s = min(self._now_s, shift.task_began_s + work.seconds) - shift.run_began_s
-            campaign, seconds = work.campaign, math.ceil(max(ran_s, 0) + CALL_EVERY_S)
-            shift.owed = LostRun(campaign.topology, campaign.seed, shift.next_run, seconds)
-            self._owed[shift.owed] = None
+            shift.owed = shift.run_lost_at(self._now_s)
+            shift.owed_s, self._owed[shift.owed] = shift.owed.seconds, None
 
     def note_hang(self, task: Task, began_s: float, now_s: float) -> None:
         self._at_work[task.id].run.note_hang(task, began_s, now_s)
@@ -213,7 +249,8 @@ class NightRun(JobRun):
             outcome = replace(outcome, is_undelivered=False)
         shift, self._now_s = self._at_work[task.id], now_s
         shift.task_began_s = began_s
-        self._note_runs(shift, outcome.outcomes if isinstance(outcome, Fuzzed) else OutcomeTally())
+        answer = outcome if isinstance(outcome, Fuzzed) else Fuzzed(0, is_cut_short=True)
+        self._note_runs(shift, answer.outcomes, has_lasted=not answer.is_cut_short)
         shift.run.finish(task, outcome, began_s, now_s)
         self._take_back(task)
 
@@ -225,16 +262,21 @@ class NightRun(JobRun):
         super().tell_time(now_s)
         for shift in self._waiting:
             shift.run.tell_time(now_s)
+            shift.run_began_s = now_s
 
     def _take_back(self, task: Task) -> None:
         shift = self._at_work.pop(task.id)
         self.tasks = len(self._at_work)
         shift.run.worker_s += self._now_s - shift.task_began_s
+        has_advanced = shift.reported.judged and shift.next_run > shift.runs_made
         shift.runs_made, shift.reported = shift.next_run, OutcomeTally()
+        shift.run_began_s, shift.task_ends_s = self._now_s, math.inf
         if not shift.run.is_over:
             self._waiting[shift] = None
             shift.account, self.has_shifts_news = account_of(self._record_of(shift)), True
             return
+        if shift.owed and shift.owed.has_followers and has_advanced:  # it was cut short
+            self._make_up_for(shift.owed, shift.runs_made, shift.owed_s)
         record = replace(self._record_of(shift), ended_unix_s=self._farm_time())
         self._closed = summed([self._closed, account_of(record)])
         self.ended.append(EndedShift.of(record, name=task.job))
