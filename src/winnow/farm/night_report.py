@@ -82,7 +82,11 @@ def report_on(
     )
     if job.is_open:
         return report
-    return replace(report, verdict=job.verdict or judge_night(report, known))
+    if job.verdict:
+        return replace(report, verdict=job.verdict)
+    muted = (bug.bug for bug, _ in report.bugs if bug.muted)
+    unmeant = {bug: it for bug in muted if (it := sorter.result_beyond_the_mute(bug, job.build))}
+    return replace(report, verdict=judge_night(report, known, unmeant))
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:

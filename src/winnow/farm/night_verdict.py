@@ -6,7 +6,7 @@ gap in the night's evidence (night_complaints.py) counts as a run that could not
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import JobVerdict
@@ -18,8 +18,12 @@ from winnow.trace.words import counted
 _MOST_COMPLAINTS = 30  # a verdict must fit in its job's record
 
 
-def judge_night(report: NightReport, known: Sequence[Bug] = ()) -> JobVerdict:
-    """The verdict on a night that has ended. `known` has every bug of the farm."""
+def judge_night(
+    report: NightReport, known: Sequence[Bug] = (), unmeant: Mapping[str, str] = {}
+) -> JobVerdict:
+    """The verdict on a night that has ended. `known` has every bug of the farm, and `unmeant` has
+    a job for each muted bug that the build shows by a trigger which the mute does not cover.
+    """
     terms = report.terms
     only_news = terms.fail_on == "new"
     failing = [
@@ -30,6 +34,12 @@ def judge_night(report: NightReport, known: Sequence[Bug] = ()) -> JobVerdict:
     doubts = {bug.bug: _doubt_about(bug) or _wait_for(bug, report, known) for bug in failing}
     alarms = tuple(bug for bug, doubt in doubts.items() if not doubt)
     complaints = [*complaints_about(report, terms.asked), *filter(None, doubts.values())]
+    complaints += [
+        f"The result of job {job} has a trigger that bug {bug} lacked when it was muted, so it may "
+        "be another bug. Split it off, or mute the bug again."
+        for bug, job in unmeant.items()
+        if not only_news  # which overlooks all of an old entry, whether or not it is muted
+    ]
     undecided = report.job.night.undecided if report.job.night else ()
     untold = dict.fromkeys(undecided, "it was not replayed") | terms.untold
     present = {bug.bug for bug, _ in report.bugs}
@@ -124,6 +134,9 @@ def _bugs_found(report: NightReport, alarms: Sequence[str]) -> str:
     unsorted = (times for bug, times in report.bugs if bug.state == "unsorted" if bug.bug in alarms)
     if failures := sum(max(times, 1) for times in unsorted):  # a second search counts no run
         news += f"; and {counted(failures, 'failure')} with no result yet, which may be new"
+    muted = (min(times, bug.unexamined) for bug, times in report.bugs if bug.muted)
+    if alike := sum(muted):
+        news += f"; and up to {counted(alike, 'failure')} muted by looks alone, with no replay"
     if faults := report.outcomes.runs.get(Reason.BUILD_AT_FAULT):
         news += f"; and {counted(faults, 'run')} in which the build did not start or finish"
     return f"{counted(states.total(), 'bug')}, of which {news}."

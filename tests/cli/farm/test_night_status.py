@@ -85,6 +85,26 @@ def test_a_night_whose_replays_reproduce_an_open_bug_does_not_pass(tmp_path: Pat
     _night(tuesday, *NO_FUZZING, "--fail-on", "new")
 
 
+def test_a_night_replays_a_bug_that_was_listed_while_it_ran(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    """Its run waits for a worker, and meanwhile the user makes a bug of a failure."""
+    client, old = Client.from_environment(), toy_target(tmp_path / "old", "crash")
+    trace = record_cuts(old, tmp_path / "old.trace", (1, 2))
+    _signal_workers(farm, signal.SIGSTOP)
+    command = _command(toy_target(tmp_path / "new", "crash"), *NO_FUZZING)
+    with subprocess.Popen(command, stdout=PIPE) as night:
+        try:
+            wait_until(lambda: _jobs("night"), 120)
+            job = client.submit(trace.read_bytes()).job or ""
+            bug = client.split(job, [job]).bug
+        finally:
+            _signal_workers(farm, signal.SIGCONT)
+        said = json.loads(night.communicate()[0])
+    assert [(it["bug"]["bug"], it["finding"]) for it in said["known"]] == [(bug, "still-there")]
+    assert night.returncode == 1
+
+
 def test_a_night_with_failing_runs_fails_though_a_branch_is_checked_meanwhile(
     tmp_path: Path,
 ) -> None:

@@ -11,6 +11,7 @@ from winnow.farm.coordinator.backlog import (
     WAIT_FOR_SAMPLE_S,
 )
 from winnow.farm.jobs import Job
+from winnow.farm.packs.counts import PackedClass
 from winnow.trace.targets.build import Build
 
 
@@ -161,6 +162,15 @@ def test_look_alikes_that_cannot_be_certified_stop_taking_the_front_and_say_why_
     assert _sorted(*in_vain, replace(late, set_aside="it took too long")) == ([], ["late"])
     ended = late.left_out(None, 0)
     assert ended.state == "not-certified" and "never examined" in ended.reason
+
+
+def test_packed_failures_that_nothing_explains_are_searched_beyond_their_sample() -> None:
+    in_vain = [found(f"{at}", state="not-certified", tenure=1, lane="front") for at in range(20)]
+    classes = [PackedClass(like := found("packed"), count=10, listed=0)]
+    wanted = backlog_of(*in_vain).to_unpack(classes, {"packed": 4}, room=2, may_sample=True)
+    assert wanted == [(like, False)]
+    excused = backlog_of(*in_vain, replace(in_vain[0], is_by_skipping=True))
+    assert not excused.to_unpack(classes, {"packed": 4}, room=2, may_sample=True)
 
 
 def test_samples_that_were_given_up_do_not_keep_a_new_bug_from_the_front() -> None:

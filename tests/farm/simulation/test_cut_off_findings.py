@@ -18,7 +18,9 @@ from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.sandbox import Sandbox
 
 
-def _ends_with_its_failure(folder: Path, monkeypatch: pytest.MonkeyPatch, cut: str) -> bool:
+def _ends_with_its_failure(
+    folder: Path, monkeypatch: pytest.MonkeyPatch, cut: str, may_pass_first: bool = False
+) -> bool:
     """A real worker's run fails just as it is cut off. Another worker's runs are clean."""
     world, is_cut_off, has_failed = World(seed=1), False, False
     world.trusts_one_machine = True  # it has fewer than three machines
@@ -68,7 +70,7 @@ def _ends_with_its_failure(folder: Path, monkeypatch: pytest.MonkeyPatch, cut: s
         await asyncio.sleep(150)
         is_cut_off = False
         (ended,) = await _ended(world, jobs)
-        if cut == "whole":
+        if may_pass_first:
             assert ended.reason == "no violation in 1000 events, besides 1 lost run"
             await asyncio.sleep(120)
             ended = world.job(ended.job)
@@ -90,6 +92,13 @@ def test_a_campaign_waits_for_a_trace_whose_worker_cannot_reach_the_blobs(
 
 
 def test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert _ends_with_its_failure(tmp_path, monkeypatch, "whole", may_pass_first=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a dead worker")
+def test_a_campaign_waits_for_a_trace_whose_worker_can_tell_nobody(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert _ends_with_its_failure(tmp_path, monkeypatch, "whole")

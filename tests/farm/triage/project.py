@@ -39,7 +39,7 @@ def build(label: str, *causes: str, name: str = "sample") -> Target:
 
 def is_clean(verdict: JobVerdict) -> bool:
     """Whether no bug speaks against a night. These nights make no runs, so none passes."""
-    return not verdict.alarms and not any("has bug" in each for each in verdict.complaints)
+    return not verdict.alarms and not any(" bug " in each for each in verdict.complaints)
 
 
 class Project:

@@ -13,9 +13,10 @@ from tests.farm.triage.test_sorting import members, sorted_from
 from winnow.cli.farm import fixes
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
-from winnow.farm.triage.records import BugEdit, Split
+from winnow.farm.triage.records import BugEdit, Edited, Entry, Split
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 
 # ruff: noqa: F811
@@ -152,15 +153,43 @@ def test_a_run_that_is_searched_twice_counts_once() -> None:
     assert sum(bug.failures for bug in sorter.bugs(0.0)) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="only a fix tells two bugs with one diagnosis apart")
-@pytest.mark.parametrize("is_duplicate", [False, True])
+NO_SEARCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a search could tell")
+
+
+@pytest.mark.parametrize("is_duplicate", [False, pytest.param(True, marks=NO_SEARCH)])
 def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
     project: Project, is_duplicate: bool
 ) -> None:
     common, _ = (project.fail(V1, "a1") for _ in range(2))
     project.client.edit(common, BugEdit(muted="it can wait"))
     project.fail(V1, "a2", is_duplicate)
-    assert project.night(V1).alarms
+    assert not is_clean(project.night(V1))
+
+
+def test_a_mute_covers_the_triggers_that_its_bug_had_when_it_was_last_muted(
+    project: Project,
+) -> None:
+    for cause in ("a1", "a2"):
+        project.client.edit(project.fail(V1, cause), BugEdit(muted="it can wait"))
+        project.fail(V1, cause)
+        assert is_clean(project.night(V1))
+
+
+@pytest.mark.parametrize(
+    ("kinds", "stack", "is_covered"),
+    [(("link-down", "wait"), (), True), (("host-move",), ("route",), True), (("wait",), (), False)],
+    ids=["its inputs and more", "the same crash", "other inputs"],
+)
+def test_a_mute_covers_other_roads_with_the_same_trigger(
+    kinds: tuple[str, ...], stack: tuple[str, ...], is_covered: bool
+) -> None:
+    found = replace(diagnosis(), stack=stack)
+    first = failure("first", "flap", 1.0, pattern="p", build=build_of(V1), diagnosis=found)
+    later = replace(first, job="later", shape="other", ended_unix_s=3.0, needed_kinds=kinds)
+    sorter = sorted_from(replace(first, needed_kinds=("link-down",)), later)
+    bug = sorter.bug_of("first") or ""
+    sorter.take_entry(Entry("key", "test", 2.0, Edited(bug, BugEdit(muted="it can wait"))))
+    assert sorter.result_beyond_the_mute(bug, first.build) == (None if is_covered else "later")
 
 
 @pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")

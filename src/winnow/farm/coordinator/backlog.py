@@ -345,6 +345,8 @@ class Backlog:
         left = {it.like.traits: it for it in classes if not self._is_new(key, it.like.traits)}
         if not may_sample:
             left = {it: left[it] for it in left if self._lacks_a_second_result(key, it)}
+        owed = () if pile.is_excused else left
+        unexplained = dict.fromkeys(it for it in owed if not self._explanations.of(key, it))
         confirming = {it for it in left if self._explanations.could_confirm(key, it)}
 
         def need_of(traits: Traits) -> tuple[bool, bool, float]:
@@ -359,6 +361,9 @@ class Backlog:
             traits = max(left, key=need_of)
             is_first = traits not in pile.searched_traits and traits not in pile.waiting
             is_due = pile.is_due_for_a_sample(traits in confirming, packed, chosen)
+            if not is_due and unexplained:  # nothing but a search can sort these
+                traits, is_due = max(unexplained, key=need_of), True
+            unexplained.pop(traits, None)
             if not (is_due or (is_first and len(pile.searched) >= MOST_SAMPLES)):
                 return
             chosen += 1

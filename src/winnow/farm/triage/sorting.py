@@ -57,11 +57,19 @@ class _Member(NamedTuple):
     group: str
     target: str
     invariant: str
+    needed_kinds: frozenset[str] = frozenset()  # of the inputs of its result
+    has_a_stack: bool = False  # that result is a crash, and says where it happened
     duplicate_of: str = ""  # only if it has no first guess, by which it could be filed
 
     @property
     def road(self) -> tuple[str, str | None]:
         return self.own_pile, self.failure.shape
+
+    def has_the_trigger_of(self, other: "_Member") -> bool:
+        """Whether both crash in one place, or this result has all that the other one needs."""
+        has_its_kinds = bool(other.needed_kinds) and other.needed_kinds <= self.needed_kinds
+        is_same_crash = self.has_a_stack and self.own_pile == other.own_pile
+        return is_same_crash or has_its_kinds or self.road == other.road
 
 
 class _Summary(NamedTuple):
@@ -273,6 +281,20 @@ class Sorter:
         return build is not None and self.states.is_shown_in(
             build, self.resolve(bug), self._summary(bug).failures
         )
+
+    def result_beyond_the_mute(self, bug: str, build: Build | None) -> str | None:
+        """A job of this build whose result has a trigger that the bug lacked when it was muted.
+
+        Two bugs can share a diagnosis, and whoever muted this one cannot have meant that result.
+        """
+        muted_unix_s = self.states.muted_unix_s[bug]
+        results = [self._members[each.job] for each in self._summary(bug).failures if each.shape]
+        meant = {it.road: it for it in results if it.failure.ended_unix_s <= muted_unix_s}
+        for each in results:
+            is_of_it = build and each.failure.build and each.failure.build.digest == build.digest
+            if is_of_it and not any(map(each.has_the_trigger_of, meant.values())):
+                return each.failure.job
+        return None
 
     def is_best_of_a_part(self, job: str) -> bool:
         """Whether this is the best job of its bug, or would be that of a bug which is made by
@@ -514,7 +536,11 @@ def _member_of(job: Job) -> _Member:
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""
-    return _Member(look_alikes_of(job), job.traits, failure, *map(intern, words + names))
+    member = _Member(look_alikes_of(job), job.traits, failure, *map(intern, words + names))
+    if not road:
+        return member
+    has_a_stack = bool(job.diagnosis and job.diagnosis.stack)
+    return member._replace(needed_kinds=frozenset(job.needed_kinds), has_a_stack=has_a_stack)
 
 
 def _are_by_skipping(members: list[_Member]) -> bool:
