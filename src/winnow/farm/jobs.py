@@ -286,6 +286,7 @@ class Job(Struct, frozen=True, kw_only=True):
     # Of a campaign's runs: those that had no verdict, and those lost with a worker or coordinator.
     unjudged_runs: int = 0
     lost_reports: int = 0
+    unheard_run: str = ""  # what went wrong in a run whose worker may have been given up by then
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
     guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
@@ -422,6 +423,15 @@ class Job(Struct, frozen=True, kw_only=True):
             found_job=found.job,
             verdict=JobVerdict.of(verdict_of(reason)),
         )
+
+    def with_unheard_run(self, complaint: str) -> "Job":
+        """The record of this campaign or night, once a worker has told of such a run."""
+        if self.night or (self.campaign and self.is_open):
+            return replace(self, unheard_run=self.unheard_run or complaint)
+        if not (complaint and self.lost_reports and self.verdict and self.verdict.name == "passed"):
+            return self
+        reason, verdict = f"no verdict: {complaint}", JobVerdict.of(verdict_of(Reason.UNEXPLAINED))
+        return replace(self, unheard_run=complaint, reason=reason, verdict=verdict)
 
     def standing(self) -> str:
         """A sentence for the user on why this job is waiting, or why it went before others.

@@ -37,6 +37,7 @@ from winnow.trace.outcome import OutcomeTally, Reason
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
 WORKER_PROTOCOL = 7
+MOST_UNJUDGED_JOBS = 4  # in one call
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
@@ -400,6 +401,8 @@ class Call(Struct, frozen=True, omit_defaults=True):
     spent_s: dict[Activity, float] = {}  # since its last call
     runs: OutcomeTally | None = None  # those so far, if its task is to fuzz
     limits: JobLimits | None = None  # that it sets for a job
+    # By job, what went wrong in a recent run. Nobody may have taken the outcome of that task.
+    unjudged: Annotated[dict[Name, str], Meta(max_length=MOST_UNJUDGED_JOBS)] = {}
 
     @property
     def is_suspect(self) -> bool:

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator
 
 from winnow.farm.frontend.api.shapes import NightReport
 from winnow.farm.jobs import Night
+from winnow.farm.messages import complaint_in
 from winnow.farm.night_accounts import account_of_leases
 from winnow.night.coverage import TopologyShare
 from winnow.trace.outcome import Reason
@@ -48,6 +49,10 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
         for reason, runs in report.outcomes.runs.items()
         if reason.ending == "unknown"
     ]
+    if job.unheard_run and not complaint_in(report.outcomes):
+        complaints.append(
+            f"A run could not be finished while its worker was cut off: {job.unheard_run}"
+        )
     if job.state != "done" or job.night is None:
         return [f"The night is {job.state}: {job.reason}", *complaints]
     complaints += _about_the_amount(report, job.night)

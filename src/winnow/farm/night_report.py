@@ -84,8 +84,12 @@ def report_on(
         return report
     if job.verdict:
         return replace(report, verdict=job.verdict)
-    muted = (bug.bug for bug, _ in report.bugs if bug.muted)
-    unmeant = {bug: it for bug in muted if (it := sorter.result_beyond_the_mute(bug, job.build))}
+    unmeant = {
+        bug.bug: result
+        for bug, _ in report.bugs
+        if bug.muted
+        if (result := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug), job.build))
+    }
     return replace(report, verdict=judge_night(report, known, unmeant))
 
 

@@ -337,15 +337,19 @@ class Nights:
         if not job.verdict:
             job = self._with_undecided(job)
         is_late = night.awaits_sorting or (job.verdict and failures != night.judged_failures)
+        # One more failure cannot acquit a night, even if its bugs have been muted since.
+        has_failed = job.verdict and job.verdict.name == "failed" and not night.awaits_sorting
+        standing = job.verdict if is_late and has_failed else None
         job = replace(job, verdict=None).with_night(
             failures=failures,
             judged_failures=failures,
-            awaits_sorting=bool(is_late and self._open_in(job.job, "minimize")),
+            awaits_sorting=bool(is_late and not standing and self._open_in(job.job, "minimize")),
         )
         report = await (self._report(job, book) if book else self.report(job))
         runs = report.clean_runs + report.outcomes.runs.get(Reason.VIOLATION, 0)
         job = job.with_night(runs=max(night.runs, runs))
-        return replace(job, verdict=report.verdict)
+        fails_again = report.verdict and report.verdict.name == "failed"
+        return replace(job, verdict=report.verdict if fails_again else standing or report.verdict)
 
     async def _judge_again(self, job: Job, terms: NightTerms | None = None) -> Job:
         """A verdict is kept in the night's record, so that it does not change when a bug is fixed
@@ -395,7 +399,8 @@ class Nights:
             await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
             has_more = job.night.judged_failures != self._catalog.count_failures_in(job)
             is_sorted = job.night.awaits_sorting and not self._open_in(night_id, "minimize")
-            if job.verdict and (has_more or is_sorted):
+            is_doubted = job.unheard_run and job.verdict and job.verdict.name == "passed"
+            if job.verdict and (has_more or is_sorted or is_doubted):
                 await self._judge_again(job)
             return
         night, draft = job.night, await self._draft_of(job)

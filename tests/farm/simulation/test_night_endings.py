@@ -50,6 +50,21 @@ def test_a_late_failure_of_a_muted_bug_never_fails_its_night(world: World) -> No
     world.run(story())
 
 
+def test_a_late_failure_does_not_acquit_a_night_whose_bug_was_muted_since(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=2, workers=3)
+        night = await _start(world, replace(REQUEST, seconds=300))
+        first, _ = await _find(world, UNLIKE)
+        failed = (await _ended(world, night)).verdict
+        await world.ask(lambda it: it.triage.edit(first, BugEdit(muted="known"), "key", "me"))
+        await _find(world, UNLIKE)
+        await asyncio.sleep(200)
+        verdict = world.job(night).verdict
+        assert failed and verdict and failed.name == verdict.name == "failed"
+
+    world.run(story())
+
+
 def test_a_cancelled_search_counts_every_replay_of_its_history(world: World) -> None:
     async def story() -> None:
         await world.start(coordinators=2, workers=3)

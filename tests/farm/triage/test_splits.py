@@ -189,7 +189,8 @@ def test_a_mute_covers_other_roads_with_the_same_trigger(
     sorter = sorted_from(replace(first, needed_kinds=("link-down",)), later)
     bug = sorter.bug_of("first") or ""
     sorter.take_entry(Entry("key", "test", 2.0, Edited(bug, BugEdit(muted="it can wait"))))
-    assert sorter.result_beyond_the_mute(bug, first.build) == (None if is_covered else "later")
+    uncovered = sorter.mutes.uncovered(bug, sorter.failures(bug), first.build)
+    assert uncovered == (None if is_covered else "later")
 
 
 @pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")

@@ -166,3 +166,5 @@ def test_the_morning_page_counts_each_failing_run_of_a_night_once(project: Proje
             ["At its verdict", "2 runs", "2 failures"]
         )
         expect(page.locator(".tile", has_text="failing runs").locator("b")).to_have_text("2")
+        page.goto(f"{project.url}/jobs/{night}")
+        expect(page.locator(".tile").nth(1).locator("b")).to_have_text("2")

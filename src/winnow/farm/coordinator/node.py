@@ -193,6 +193,10 @@ class Coordinator:
                 with _costing_only(f"a call from {call.worker}"):
                     self.worker_time.count(call.spent_s)
                     self.dispatcher.hear(call, _now_s())
+                    for job, complaint in call.unjudged.items():
+                        self.spawn(
+                            self.frontend.note_unheard_run(job, messages.shortened(complaint))
+                        )
             self.dispatcher.take_late_plans(_now_s())
             pause_s = len(self.dispatcher.scheduler.claims) * BULLETIN_PAUSE_S_FOR_EACH_JOB
             if _now_s() >= self._announced_s + pause_s and self.dispatcher.needs_others_workers:

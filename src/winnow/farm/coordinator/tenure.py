@@ -288,6 +288,7 @@ class Tenure:
             found = self._catalog.get(job.found_job) if job.found_job else None
             if found and not (job.is_open or job.invariant):  # it came after the end was decided
                 job = replace(job, found_job=None).with_failure(found)
+            job = job.with_unheard_run(job.unheard_run)
             return replace(job, owner=None) if is_over else job
 
         job_id = self._job.job

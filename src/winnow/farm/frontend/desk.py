@@ -215,6 +215,12 @@ class Frontend:
             recorded_unix_s=run.submitted_unix_s if run and is_dated else jobs.UNDATED,
         )
 
+    async def note_unheard_run(self, job_id: str, complaint: str) -> None:
+        """Keeps a campaign or a night from passing, even if it has written that run off as lost."""
+        if job := self._catalog.get(job_id):
+            whole = job.part_of or job_id
+            await self._catalog.update(whole, lambda latest: latest.with_unheard_run(complaint))
+
     async def note_turned_away(self, campaign: str, trace: str) -> None:
         """Keeps later clean runs from hiding a failure whose trace has to wait on its worker.
 

@@ -32,6 +32,7 @@ from winnow.diagnosis.record import digest
 from winnow.farm.jobs import OPEN_STATES, Freeze, Job, NotFoundError
 from winnow.farm.triage import records
 from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
+from winnow.farm.triage.mutes import Mutes
 from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
 from winnow.farm.triage.splits import TRACE_DIGITS, Splits
 from winnow.farm.triage.states import BugStates
@@ -57,19 +58,11 @@ class _Member(NamedTuple):
     group: str
     target: str
     invariant: str
-    needed_kinds: frozenset[str] = frozenset()  # of the inputs of its result
-    has_a_stack: bool = False  # that result is a crash, and says where it happened
     duplicate_of: str = ""  # only if it has no first guess, by which it could be filed
 
     @property
     def road(self) -> tuple[str, str | None]:
         return self.own_pile, self.failure.shape
-
-    def has_the_trigger_of(self, other: "_Member") -> bool:
-        """Whether both crash in one place, or this result has all that the other one needs."""
-        has_its_kinds = bool(other.needed_kinds) and other.needed_kinds <= self.needed_kinds
-        is_same_crash = self.has_a_stack and self.own_pile == other.own_pile
-        return is_same_crash or has_its_kinds or self.road == other.road
 
 
 class _Summary(NamedTuple):
@@ -86,6 +79,7 @@ class _Summary(NamedTuple):
 class Sorter:
     def __init__(self) -> None:
         self.states = BugStates()
+        self.mutes = Mutes()
         self._members: dict[str, _Member] = {}  # these two by job
         self._pile_of: dict[str, str] = {}
         self._splits = Splits()
@@ -108,6 +102,7 @@ class Sorter:
             own_pile = self._members[job.duplicate_of].own_pile
             member = member._replace(own_pile=own_pile, duplicate_of=job.duplicate_of)
         self._members[job.job] = member
+        self.mutes.take_job(job)
         if job.state in ("done", "duplicate"):
             self._ended[member.look_alikes].append(job.job)
         if member.failure.shape is None or job.doubt:  # it says nothing of what its trace shows
@@ -147,6 +142,7 @@ class Sorter:
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
         self.states.take_entry(entry)
+        self.mutes.take_entry(entry)
         match entry.decision:
             case records.Announced(bug, ""):
                 self._announced.add(bug)
@@ -281,20 +277,6 @@ class Sorter:
         return build is not None and self.states.is_shown_in(
             build, self.resolve(bug), self._summary(bug).failures
         )
-
-    def result_beyond_the_mute(self, bug: str, build: Build | None) -> str | None:
-        """A job of this build whose result has a trigger that the bug lacked when it was muted.
-
-        Two bugs can share a diagnosis, and whoever muted this one cannot have meant that result.
-        """
-        muted_unix_s = self.states.muted_unix_s[bug]
-        results = [self._members[each.job] for each in self._summary(bug).failures if each.shape]
-        meant = {it.road: it for it in results if it.failure.ended_unix_s <= muted_unix_s}
-        for each in results:
-            is_of_it = build and each.failure.build and each.failure.build.digest == build.digest
-            if is_of_it and not any(map(each.has_the_trigger_of, meant.values())):
-                return each.failure.job
-        return None
 
     def is_best_of_a_part(self, job: str) -> bool:
         """Whether this is the best job of its bug, or would be that of a bug which is made by
@@ -536,11 +518,7 @@ def _member_of(job: Job) -> _Member:
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""
-    member = _Member(look_alikes_of(job), job.traits, failure, *map(intern, words + names))
-    if not road:
-        return member
-    has_a_stack = bool(job.diagnosis and job.diagnosis.stack)
-    return member._replace(needed_kinds=frozenset(job.needed_kinds), has_a_stack=has_a_stack)
+    return _Member(look_alikes_of(job), job.traits, failure, *map(intern, words + names))
 
 
 def _are_by_skipping(members: list[_Member]) -> bool:

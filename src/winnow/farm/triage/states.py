@@ -112,8 +112,6 @@ class BugStates:
     def __init__(self) -> None:
         self.stored: list[records.StoredBuild] = []  # of campaigns and nights, oldest first
         self.told: set[str] = set()  # the keys of the news that the webhook has accepted
-        # When each bug was last muted. To merge another into it counts as muting that one too.
-        self.muted_unix_s: dict[str, float] = {}
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
         self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._reproduced_by: dict[str, _Checks] = {}  # by job
@@ -145,8 +143,6 @@ class BugStates:
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
-                if edit.muted:
-                    self.muted_unix_s[bug] = entry.unix_s
                 for name, text in asdict(edit).items():
                     if text is not None:
                         self._notes[bug].edits[name] = text
@@ -164,7 +160,6 @@ class BugStates:
                 self.told.add(key)
             case records.Merged(bug, into):
                 source, dest = self._notes[bug], self._notes[into]
-                self.muted_unix_s[into] = entry.unix_s
                 for name in _TRAVELLING_NOTES:
                     if not dest.edits.get(name):
                         dest.edits[name] = dest.merged_edits[name] = source.edits.get(name, "")

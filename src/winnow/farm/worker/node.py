@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from winnow.farm.config import JobLimits
 from winnow.farm.messages import (
+    MOST_UNJUDGED_JOBS,
     Activity,
     Assemble,
     Audit,
@@ -48,6 +49,9 @@ LONGEST_REST_S = 8.0
 # starved replay multiplies that limit by the first number, and each sound one by the second.
 GIVING_WAY_GROWS_BY, GIVING_WAY_FADES_TO = 4.0, 0.8
 LONGEST_GIVING_WAY_S = 120.0
+# A worker cannot tell whether its outcome was taken, or came after it had been given up. So it
+# tells of a run that may speak against the build until so many more calls have been answered.
+_TIMES_TOLD = 120
 
 _FIRST_ACTIVITY: dict[type, Activity] = {
     Survey: "survey",
@@ -116,6 +120,8 @@ class Worker:
         self._referrals = 0
         self._held: _HeldTask | None = None
         self._begun: deque[str] = deque(maxlen=64)
+        self._unjudged: deque[tuple[str, str]] = deque(maxlen=MOST_UNJUDGED_JOBS)
+        self._times_told = 0
         self._failures = 0
         self._giving_way_s = 0.0
         self._rest_until_s = 0.0
@@ -197,12 +203,15 @@ class Worker:
             spent_s=self.meter.tell(),
             runs=self._performer.runs_so_far,
             limits=self.limits,
+            unjudged=dict(self._unjudged),
         )
 
     def obey(self, order: Order) -> None:
         if order.session != self.coordinator:
             return
-        self._answered_s = _now_s()
+        self._answered_s, self._times_told = _now_s(), self._times_told + 1
+        if self._times_told > _TIMES_TOLD:
+            self._unjudged.clear()
         held = self._held
         if order.is_needed and not self.is_leaving:
             self._rest_until_s = 0.0
@@ -273,6 +282,9 @@ class Worker:
         # tasks than any other.
         self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
+        if isinstance(outcome, Fuzzed) and outcome.unjudged:
+            self._unjudged.append((held.task.job, outcome.unjudged))
+            self._times_told = 0
         if isinstance(outcome, Replayed):
             rest_s = self._give_way(outcome.attempt)
         self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
