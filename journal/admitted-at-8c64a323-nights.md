@@ -6,13 +6,13 @@
 |---|---|---|
 | Failing traces waited 20 s for a pack, and went with the disk | Fixed | [bug](bugs/failing-traces-waited-for-a-pack.md) |
 | A failing trace is on one disk until the farm has it | Impossible to fix, since it begins there. The night knows the run, does not pass without it, and makes it again | [bug](bugs/a-night-passed-without-its-lost-runs.md) |
-| A night passed though runs were lost with their workers | Fixed, unless their coordinator is lost with them. A race may stay away in the second run | the same |
+| A night passed though runs were lost with their workers | Fixed, also if their coordinator is lost with them. A race may stay away in the second run | the same, and [this](bugs/runs-were-lost-with-worker-and-coordinator.md) |
 | A fix closed packed duplicates past 1,000, or all with a token that only reads | Fixed, and so for deleted, unfit and late ones | [first](bugs/a-fix-closed-failures-that-were-not-replayed.md), [second](bugs/a-fix-closed-failures-that-could-not-be-replayed.md) |
 | A first build that seldom starts could pass | Fixed | [bug](bugs/a-build-that-seldom-starts-passed.md) |
 | In a flood, a rare look-alike is counted as the common bug | Fixed once it has one result. Open until then: only a search of every failure could tell | [bug](bugs/duplicates-were-filed-by-a-majority.md), `test_muting_a_bug_mutes_no_other_that_looks_just_like_it` |
-| One entry can mix two bugs, and muting mutes both | Open. Two bugs with one diagnosis look like one with two triggers. To mute only known triggers would let a muted bug fail nights, and was not built | the same test; [earlier attempts](one-entry-for-each-bug.md) |
+| One entry can mix two bugs, and muting mutes both | A mute now covers only known triggers, and another leaves the night unjudged. The entry still mixes them, since two bugs with one diagnosis look like one with two triggers | [bug](bugs/a-mute-covered-another-bug.md); [earlier attempts](one-entry-for-each-bug.md) |
 | A mild load could end a job `not-certified` | Did not show in the simulation, since spoilt replays use up no limit | `test_a_search_outlasts_a_load_that_spoils_replays_and_is_too_mild_to_starve_them` |
-| After three searches with no result, only a sample was searched | Fixed for failures with jobs. Packed ones stay unsorted, and fail their night | [bug](bugs/look-alikes-of-fruitless-searches-were-not-searched.md) |
+| After three searches with no result, only a sample was searched | Fixed. Packed ones are searched while the night fuzzes. The rest stay unsorted, and fail it | [bug](bugs/look-alikes-of-fruitless-searches-were-not-searched.md) |
 | One bug can have several entries | Open, with no new attempt. Each [earlier one](a-bug-is-its-mistake.md) risked mixing bugs | `test_one_bug_that_does_two_sorts_of_harm_has_one_entry` |
 | One search in 27 stood still; others did for 31 s and 45 s | Open: those were never reproduced, so they have no test. Three other causes are fixed, and a job says what it waits for | [one](bugs/a-broken-build-waited-behind-long-campaigns.md), [two](bugs/a-small-share-never-got-a-worker.md), [three](bugs/campaigns-stopped-each-other-for-ever.md) |
 | Workers still rested 180 s after a shortage of CPU | Did not show in the simulation. A rest lasts two minutes at most, and only a new shortage renews it | `test_no_worker_rests_for_over_two_minutes_after_a_shortage_of_cpu` |
@@ -47,8 +47,8 @@
 
 | What was loosened | Its successor |
 |---|---|
-| A campaign waits for a worker that can tell nobody | `test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace`. It is weaker, since such a worker looks like a dead one |
-| Four failed starts count against a build | `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`, `test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over` |
+| A campaign waits for a worker that can tell nobody | `test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace`. The old test is back beside it, as the expected failure that it was: `test_a_campaign_waits_for_a_trace_whose_worker_can_tell_nobody`. Such a worker looks like a dead one, for which no campaign may wait |
+| Four failed starts count against a build | It is back, as the expected failure that it was: `test_four_failed_starts_in_a_row_count_against_a_build_too`. A repaired machine gives the same starts, and must not count against a correct build. Also `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`, `test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over` |
 | A build that keeps no switch is not run again until it passes | The same two |
 | A correct build passes after a shortage of CPU, which was an expected failure | The case with no pause of `test_a_campaign_is_unjudged_if_its_machine_may_have_caused_a_failure_that_never_replays` |
 | Sick workers with lower limits, or with no memory, fail no campaign | `test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine`. With the usual limits it is unjudged: `test_a_controller_that_takes_too_much_only_now_and_then_passes_no_campaign` |

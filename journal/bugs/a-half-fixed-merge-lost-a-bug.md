@@ -8,6 +8,6 @@
 
 **Fix.** A check's split must leave one in each merged bug too. The check then says `still there`, and that the merge can be undone.
 
-**What is left.** A user's own split may still empty a merged bug, since to refuse it broke a use that works in the last release: `test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures`.
+**What is left.** A user's own split may still empty a merged bug, since to refuse it broke a use that works in the last release. Its id [now follows its failures](a-split-lost-a-merged-bugs-id.md).
 
 **Test.** `test_a_fix_of_one_of_two_merged_bugs_does_not_take_the_other_from_its_id`.

@@ -6,10 +6,10 @@
 
 **Cause.** A campaign repeated its seed, but a night's interrupted shift went on with new seeds, or began again with its first. Nobody knew which run was missing, so the verdict could only go by a share.
 
-**Fix.** A shift's runs are numbered. The one that was under way, or whose failing trace had no receipt, is owed, and the next worker begins with its seed, for as long as it may have lasted. Owed runs are in the night's log, so another coordinator takes them over. A night that owes one is unjudged, and those that were made again no longer count towards the 15%.
+**Fix.** A shift's runs are numbered. The one that was under way, or whose failing trace had no receipt, is owed, and the next worker begins with its seed, for as long as it may have lasted. Owed runs are in the night's log, so another coordinator takes them over. A night that owes one is unjudged.
 
 To call every night with a lost worker unjudged was rejected: none on a large farm would pass.
 
-**Cost, and what is left.** A night whose last workers are lost near its end is now unjudged. The fuzzer also goes by what it has learned and by timing, so the second run is like the first, and not equal to it. The seeds of runs that are lost with their coordinator are not logged, which would take a write for each run. Those workers mostly live, and hand in any failure themselves.
+**Cost, and what is left.** A night whose last workers are lost near its end is now unjudged. The fuzzer also goes by what it has learned and by timing, so the second run is like the first, and not equal to it. Runs that are lost with their coordinator were [dealt with later](runs-were-lost-with-worker-and-coordinator.md).
 
-**Test.** `tests/farm/simulation/test_lost_runs.py`. `test_a_night_that_loses_many_of_its_runs_does_not_pass` now has runs that outlast every machine. Its old workload passes, since each lost run is made again.
+**Test.** `tests/farm/simulation/test_lost_runs.py`.

@@ -142,6 +142,27 @@ def test_a_night_does_not_pass_if_nobody_is_left_to_make_a_lost_coordinators_run
     world.run(story())
 
 
+def test_a_run_that_a_failed_control_has_excused_is_made_again(
+    world: World, runs: Runs, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usual, once = StandinPerformer.perform, iter([True])
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not next(once, False):
+            return await usual(self, task, permit)
+        await asyncio.sleep(2 * RUN_S)
+        made = OutcomeTally.of([CLEAN, RunOutcome(Reason.CONTROL_FAILED)])
+        return Fuzzed(0, outcomes=made, is_cut_short=True)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        assert (await _verdict_on(world, await _start(world, SHORT))).name == "passed"
+        assert runs.ended[SHORT.seed, 1]
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
 def test_a_run_whose_failing_trace_went_with_its_machine_is_known_and_made_again(
     world: World, runs: Runs
 ) -> None:

@@ -33,7 +33,7 @@ ENDINGS = {
     "deaf": RunOutcome(Reason.DISCONNECTED, "it kept no switch", is_at_start=True),
     "hangs": RunOutcome(Reason.HANG, "it hung"),
     "stalls": RunOutcome(Reason.HANG, "it hung", trouble=Trouble(Reason.FROZEN, "a pause")),
-    "greedy": RunOutcome(Reason.OVER_LIMIT, "it took too much"),
+    "greedy": RunOutcome(Reason.OVER_LIMIT, "it took more than `memory_bytes`"),
     "starves": RunOutcome(Reason.OVERLOADED, "the machine is overloaded"),
 }
 

@@ -151,6 +151,14 @@ def test_a_shift_answers_with_all_its_runs_however_it_ends(
     assert (_in_short(outcome), left) == (expected, [])
 
 
+def test_a_lower_limit_of_another_kind_excuses_no_run(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script_runs(monkeypatch, "new:greedy responder:clean")
+    (outcome,) = fuzz_each([NEW], tmp_path, usual_limits=JobLimits(disk_bytes=2**40))
+    assert _in_short(outcome) == "1 build-at-fault"
+
+
 def test_a_run_that_passes_limits_which_are_lower_than_usual_is_lost(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

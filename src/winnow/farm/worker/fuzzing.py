@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from winnow.farm.jobs import CampaignPlan, doubt_about
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Task, shortened
@@ -30,6 +30,7 @@ from winnow.farm.worker.children import Children
 from winnow.farm.worker.control import CannotStartError, Controls
 from winnow.farm.worker.disk import BlobCache
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.limits import limit_named_in
 from winnow.farm.worker.outbox import Outbox
 from winnow.night.book import pack
 from winnow.night.counts import ShiftCounts
@@ -211,10 +212,9 @@ class Fuzzing:
 
     def _require_usual_limits_for(self, unknown: RunOutcome) -> None:
         own, usual = self._worker.children.sandbox.limits, self._work.usual_limits
-        if unknown.reason is Reason.OVER_LIMIT and usual:
-            pairs = zip(astuple(own), astuple(usual), strict=True)
-            if any(limit < usual_limit for limit, usual_limit in pairs):
-                raise OSError(f"its limits are below those of the other workers: {unknown.detail}")
+        passed = limit_named_in(unknown.detail) if unknown.reason is Reason.OVER_LIMIT else None
+        if passed and usual and getattr(own, passed) < getattr(usual, passed):
+            raise OSError(f"its limits are below those of the other workers: {unknown.detail}")
 
     async def _earlier_build(self) -> CampaignPlan | None:
         with suppress(StoreError):

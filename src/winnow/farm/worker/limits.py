@@ -39,6 +39,11 @@ def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool
     return None
 
 
+def limit_named_in(complaint: str) -> str | None:
+    """The field of JobLimits that a sentence of `exceeded_limit` is about."""
+    return next((it for it in JobLimits.__struct_fields__ if f"`{it}`" in complaint), None)
+
+
 def holds_more_than(size_bytes: int, pid: int | None, scratch: Path) -> bool:
     """Whether a process takes more of the disk than this, with its descendants and its folder."""
     nameless = () if pid is None else _nameless_files(pid)

@@ -251,6 +251,11 @@ class NightRun(JobRun):
         shift.task_began_s = began_s
         answer = outcome if isinstance(outcome, Fuzzed) else Fuzzed(0, is_cut_short=True)
         self._note_runs(shift, answer.outcomes, has_lasted=not answer.is_cut_short)
+        if Reason.CONTROL_FAILED in answer.outcomes.runs:  # of its last run, which had gone wrong
+            seconds = min(now_s, shift.task_ends_s) - began_s
+            lost = replace(shift.run_lost_at(now_s), number=shift.next_run - 1, seconds=seconds)
+            self._owed[lost] = None
+            self._make_up_for(lost, lost.number, seconds)
         shift.run.finish(task, outcome, began_s, now_s)
         self._take_back(task)
 
