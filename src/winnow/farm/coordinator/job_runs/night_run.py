@@ -118,7 +118,7 @@ class NightRun(JobRun):
         return replace(
             account,
             blame=account.blame and account.blame.but_for(self._census.revoked),
-            shifts=self.shifts,
+            shifts=self.shifts - sum(each.is_taken_over for each in self._waiting),
             owed=tuple(self._owed),
             taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
         )
