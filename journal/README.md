@@ -707,11 +707,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
 - [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
 - [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)
-- [A cancelled night's verdict and count of runs were wrong](bugs/a-late-failure-acquitted-a-night.md)
-- [The webhook's last word on a night looked like a copy of its first](bugs/a-returning-verdict-looked-like-a-copy.md)
+- [A late failure took back that a night had failed](bugs/a-late-failure-acquitted-a-night.md)
 - [A lower limit of another kind excused a run that took too much](bugs/an-unrelated-limit-excused-a-run.md)
 - [A short network cut threw away a run that had no verdict](bugs/a-cut-threw-an-unknown-run-away.md)
-- [A campaign passed though the farm had its failing trace](bugs/a-campaign-passed-beside-its-failure.md)
 - [A late pack was forgotten with the coordinator that had taken it](bugs/a-late-pack-was-forgotten.md)
 - [A mute covered another bug with the same diagnosis](bugs/a-mute-covered-another-bug.md)
 - [A split that took all of a merged bug's failures lost its id and notes](bugs/a-split-lost-a-merged-bugs-id.md)

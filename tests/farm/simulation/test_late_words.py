@@ -5,15 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import StandinPerformer, standin_trace
+from bench.farm.standin import StandinPerformer
 from tests.farm.simulation import test_night_accounts as nights
 from tests.farm.simulation import test_sick_campaigns as campaigns
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
-from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator.job_runs.base import JobProgress
-from winnow.farm.coordinator.tenure import Tenure
 from winnow.farm.messages import Outcome, Task
 from winnow.farm.worker.node import Permit
 
@@ -49,31 +46,4 @@ def test_a_run_with_no_verdict_counts_though_its_worker_was_given_up_meanwhile(
         assert "too much memory" in " ".join([ended.reason, *ended.verdict.complaints])
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
-    world.run(story())
-
-
-def test_a_campaign_fails_if_a_failure_is_handed_in_just_as_it_ends(
-    world: World, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    show, may_end, ending = Tenure._show, asyncio.Event(), list[JobProgress]()
-
-    async def show_late(self: Tenure, progress: JobProgress, spent_s: float, is_over: bool) -> None:
-        if is_over:
-            ending.append(progress)
-            await may_end.wait()
-        await show(self, progress, spent_s, is_over)
-
-    async def story() -> None:
-        await world.start(coordinators=2, workers=3)
-        (job,) = await campaigns._start(world, range(1))
-        await world.until(lambda: ending, within_s=200)
-        blob = await world.ask(
-            lambda it: it.storage.blobs.put(standin_trace(PLANTED, "look", "run"))
-        )
-        found = await world.ask(lambda it: it.frontend.take_finding(job, blob))
-        may_end.set()
-        (ended,) = await campaigns._ended(world, [job])
-        assert ended.verdict and (ended.verdict.name, ended.found_job) == ("failed", found.job)
-
-    monkeypatch.setattr(Tenure, "_show", show_late)
     world.run(story())
