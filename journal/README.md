@@ -69,6 +69,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Starting from a checkpoint](starting-from-a-checkpoint.md)
 - [Timing outages, and upgrading replicas](hitless-changes.md)
 - [Faults of real switches and machines](faults-of-real-switches-and-machines.md)
+- [Default faults that real programs do not survive](faults-that-real-programs-do-not-survive.md)
 - [Topologies as people have them](topologies-as-people-have-them.md)
 - [Feedback did not pay](feedback.md)
 - [Giving the night back to the fuzzer](the-fuzzers-night.md)

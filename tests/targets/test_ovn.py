@@ -164,6 +164,11 @@ def test_a_known_bug_of_the_database_shows_only_without_its_workaround(
     assert as_json(*words)["violation"] is None
 
 
+def test_the_database_stays_out_of_service_after_its_disks_were_full() -> None:
+    words = ("record", DATABASE, "-t", "none", "-s", OVN / "scenarios" / "raft-full-disks.jsonl")
+    assert as_json(*words, status=1)["violation"]["invariant"] == "available"
+
+
 def test_the_check_of_a_recompute_does_not_pass_without_an_answer(tmp_path: Path) -> None:
     code = f"import sys; sys.path.append({str(OVN)!r}); import check; check._RECOMPUTE_S = 0"
     command = [sys.executable, "-B", "-c", f"{code}; check.recompute()"]

@@ -24,6 +24,7 @@ from winnow.fuzz.varieties import Varieties
 from winnow.trace.events import Record, Settle
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -52,7 +53,9 @@ class Fuzzer:
         self._writer = SketchWriter(chance, self._varieties.plain_weights, knowledge, target)
         self._reader = SituationReader()
         self._needs_tidying = False
-        self._owes_upgrade = _UPGRADE.do in weights
+        self._replicas = target.replicas
+        processes = Layout(target).processes_on(0) if _UPGRADE.do in weights else ()
+        self._never_upgraded = {it.name for it in processes if _UPGRADE.do not in it.spared}
         self._position = 0  # in the trace
         self._now_s = 0.0
 
@@ -75,12 +78,14 @@ class Fuzzer:
     def owed_upgrade(self) -> Iterator[Line]:
         """Yields an upgrade and the recoveries that it needs, if the new build has yet to run."""
         for _ in range(_MOST_EMPTY_SKETCHES):
-            if self._owes_upgrade:
+            if self._never_upgraded:
                 yield from self._burst_from(lambda: [_UPGRADE])
 
     def _burst_from(self, write: Callable[[], Sketch]) -> list[Line]:
         lines = self._play(write)
-        self._owes_upgrade &= all(line.do != _UPGRADE.do or line.process for line in lines)
+        for line in (each for each in lines if each.do == _UPGRADE.do):
+            if not isinstance(line.replica, int) or line.replica < self._replicas:
+                self._never_upgraded -= {line.process} if line.process else self._never_upgraded
         return lines
 
     def _play(self, write: Callable[[], Sketch]) -> list[Line]:

@@ -171,7 +171,10 @@ def test_the_old_build_is_not_blamed_for_a_file_that_a_command_gave_only_the_new
 
 def test_the_fuzzer_owes_an_upgrade_of_every_process() -> None:
     processes = ProcessSpec("controller", router().command), ProcessSpec("store", ("sleep", "999"))
-    build = replace(router(), command=(), processes=processes, replicas=3)
-    for seed in range(20):
-        fuzzer = Fuzzer(seed, load_topology("ring:4"), upgraded_from(build, build))
-        assert None in [it.process for it in fuzzer.owed_upgrade() if it.do == UPGRADE["do"]]
+    chassis = ProcessSpec("agent", ("sleep", "999"), on="chassis")
+    build = replace(router(), command=(), processes=(*processes, chassis), replicas=3)
+    target = upgraded_from(build := replace(build, machines={"chassis": 1}), build)
+    for seed in range(40):
+        lines = Fuzzer(seed, load_topology("ring:4"), target).owed_upgrade()
+        upgraded = {it.process for it in lines if it.do == UPGRADE["do"] and it.replica != 3}
+        assert None in upgraded or upgraded == {"controller", "store"}
