@@ -802,6 +802,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [The correct Plover failed after a pause](bugs/plover-dated-a-move-by-when-it-read-it.md)
+- [A router that did not forward passed](bugs/a-router-that-did-not-forward-passed.md)
 - [A replica's last call to itself voided its crash](bugs/a-last-call-to-itself-voided-a-crash.md)
 - [`hitless` missed an outage while a command computed](bugs/hitless-missed-an-outage-during-a-command.md)
 - [`exception` missed deaths under `gather`, under uvloop and of the main thread](bugs/exception-missed-gather-uvloop-and-the-main-thread.md)

@@ -16,7 +16,7 @@ from typing import Any
 import openflow
 
 BUGS = os.environ.get("PLOVER_BUGS", "").split(",")
-LEASE_MS, PATIENCE_S, PAUSE_S = 2000, 1.0, 0.3
+LEASE_MS, PATIENCE_S, PAUSE_S, TICK_NS = 2000, 1.0, 0.3, 10**8
 BROKEN = (OSError, EOFError, TimeoutError)
 RENEW = "return redis.call('get', 'lock') == ARGV[1] and redis.call('pexpire', 'lock', ARGV[2])"
 MOVE = """if ARGV[2] > (redis.call('hget', 'hosts', ARGV[1]) or '') then
@@ -83,10 +83,21 @@ class Replica:
         self.has_moves = asyncio.Event()
         self.leads_until_s = 0.0
         self.script = ""
+        self.ticked_ns = self.now_ns()
 
     def now_ns(self) -> int:
         """A time of day that never jumps. Of two moves or two claims, the later one wins."""
         return self.booted_ns + uptime_ns()
+
+    async def tick(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_NS / 1e9)
+            if self.has_stood_still():
+                await asyncio.sleep(TICK_NS / 1e9)  # it first reads what came meanwhile
+            self.ticked_ns = self.now_ns()
+
+    def has_stood_still(self) -> bool:
+        return self.now_ns() > self.ticked_ns + 2 * TICK_NS
 
     async def keep(self, work: Callable[[Redis], Awaitable[None]]) -> None:
         """Runs `work` on a connection of its own, and again whenever that breaks."""
@@ -184,7 +195,9 @@ class Replica:
     def handle(self, number: int, switch: Switch, kind: int, body: bytes) -> None:
         if kind == openflow.PACKET_IN:
             host, port = openflow.arrival_in(body)
-            self.unsaved[host] = f"{self.now_ns()} {host} {number} {port}"
+            # A move that has waited in a socket must not beat a later one that others have saved.
+            moved_ns = self.ticked_ns if self.has_stood_still() else self.now_ns()
+            self.unsaved[host] = f"{moved_ns} {host} {number} {port}"
             self.has_moves.set()
         elif kind == openflow.MULTIPART_REPLY and body[1] == openflow.FLOWS:
             believed, switch.table = switch.table, openflow.table_in(body[8:])
@@ -201,7 +214,7 @@ async def main(port: str, store: str, topology: str, state_dir: str) -> None:
     replica = Replica(store, json.loads(topology), Path(state_dir))
     async with await asyncio.start_server(replica.serve, "127.0.0.1", port):
         works = replica.contend, replica.save_moves, replica.follow_moves
-        await asyncio.gather(replica.poll(), *map(replica.keep, works))
+        await asyncio.gather(replica.poll(), replica.tick(), *map(replica.keep, works))
 
 
 if __name__ == "__main__":

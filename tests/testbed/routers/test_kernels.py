@@ -125,6 +125,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
             f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0",
             "a port in a bridge",
         ),
+        (f"{ROUTE}; echo 0 > /proc/sys/net/ipv4/ip_forward", "forwarding switched off"),
     ],
     ids=[
         "correct by a rule",
@@ -135,6 +136,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         "a gateway that is nobody",
         "the local table",
         "a bridge",
+        "no forwarding",
     ],
 )
 def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 LONGEST_MESSAGE_BYTES = 1 << 16
 _NEW_MOUNTS, _NEW_USERS, _NEW_NETWORK = 0x20000, 0x10000000, 0x40000000
 _LIMITS = "/proc/sys/user"  # of the user namespace of whoever opens them
+_FORWARDING = "/proc/sys/net/ipv4/ip_forward"
 _NO_LIMIT = b"%d" % (2**31 - 1)
 _NS_GET_USERNS = 0xB701
 
@@ -87,6 +88,7 @@ def _make_network_to_hand_over() -> int:
 def _enter_a_new_users_network() -> None:
     """Those rights would let a command make namespaces, so every kind is forbidden there."""
     _check(_libc.unshare(_NEW_USERS | _NEW_NETWORK))
+    _write(_FORWARDING, b"1")
     for name in os.listdir(_LIMITS):  # noqa: PTH208
         if name.endswith("_namespaces"):
             _write(f"{_LIMITS}/{name}", b"0")
@@ -104,6 +106,7 @@ def _enter_a_network_beside(network: int) -> None:
     _write(f"{_LIMITS}/max_net_namespaces", _NO_LIMIT)
     try:
         _check(_libc.unshare(_NEW_NETWORK))
+        _write(_FORWARDING, b"1")
     finally:
         _write(f"{_LIMITS}/max_net_namespaces", b"0")
 

@@ -34,6 +34,7 @@ _IGNORE_ROUTES_WITH_LINKDOWN, _NO_OWN_ADDRESS = 29, 1
 _UP, _NO_ARP, _CARRIER = 0x1, 0x80, 0x10000
 _GET_NEXT_HOP, _OBJECTS_ID, _OBJECTS_GROUP, _OBJECTS_INTERFACE = 106, 1, 2, 5
 _GET_SETTINGS, _SETTINGS_OF, _IGNORES_LINKDOWN, _ALL_INTERFACES = 82, 1, 6, 0xFFFFFFFF
+_FORWARDS = 2
 _SHARED_MAC = bytes.fromhex("02574e4e5700")
 _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
@@ -221,6 +222,12 @@ def _skips_hops_without_a_carrier(kernel: socket.socket) -> bool:
     query = struct.pack("=B3x", socket.AF_INET) + _attribute(_SETTINGS_OF, _ALL_INTERFACES)
     (settings,) = _ask(kernel, _GET_SETTINGS, 0, query)
     return bool(_number(_attributes_in(settings[4:]), _IGNORES_LINKDOWN))
+
+
+def interfaces_that_do_not_forward(kernel: socket.socket) -> set[int]:
+    answers = _ask(kernel, _GET_SETTINGS, _DUMP, struct.pack("=B3x", socket.AF_INET))
+    settings = (_attributes_in(each[4:]) for each in answers)
+    return {_number(it, _SETTINGS_OF) for it in settings if not _number(it, _FORWARDS)}
 
 
 def _next_hop_objects(kernel: socket.socket) -> dict[int, list[int]]:

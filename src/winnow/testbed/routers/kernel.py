@@ -108,6 +108,11 @@ class RouterKernel:
 
     def unmodelled_forwarding(self) -> str:
         """Names what makes this router forward otherwise than `routes` says, if anything does."""
+        if any(
+            it - _FIRST_INDEX in self._carriers
+            for it in netlink.interfaces_that_do_not_forward(self._near)
+        ):
+            return "forwarding switched off"
         devices = (
             f"the {kind} interface {name}"
             for index, name, kind in netlink.live_interfaces(self._near)
