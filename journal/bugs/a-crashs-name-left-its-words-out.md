@@ -1,6 +1,6 @@
 # A crash's name left out the words that told it from another
 
-**How it showed.** A result was certified by another crash if the two lines shared an `err="..."`, had two apostrophes, were coloured, or were JSON behind a time. So it was for any two errors of gRPC's Python client.
+**How it showed.** A result was certified by another crash if the two lines shared an `err="..."`, had two apostrophes, were coloured, were JSON behind a time, or differed in a word that a colon joined to a logger's digit. So it was for any two errors of gRPC's Python client.
 
 **Found by.** An independent check of the comparison of crashes.
 

@@ -100,6 +100,8 @@ _VALUE = re.compile(
     r"Nov(?:ember)?|Dec(?:ember)?)\b"
 )
 _COLOUR = re.compile(r"\x1b\[[\d;]*m")
+# As in "CRITICAL:of13:lease", but not in an address. The digit would mask the word too.
+_COLON_BEFORE_A_WORD = re.compile(r":(?=[A-Fa-f]*[G-Zg-z])")
 _ASSIGNED_SENTENCE = re.compile(r'(?<= = )"([^"]* [^"]*)"$')
 _APOSTROPHE = re.compile(r"(?<=[A-Za-z0-9])'(?=(?:s|t|d|m|re|ve|ll)\b(?!'))")  # it opens no quote
 _LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
@@ -117,7 +119,7 @@ def name_of_line(line: str) -> str:
     """Masks one line of a log, but keeps the message and any stack of a structured one."""
     line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", _COLOUR.sub("", line))
     message, quoted = _unfolded(line)
-    outside_quotes = masked(line.replace('\\"', ""))
+    outside_quotes = masked(_COLON_BEFORE_A_WORD.sub(": ", line.replace('\\"', "")))
     parts = outside_quotes, masked(message), *(each.name for each in quoted)
     name = ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each))
     return " ".join(name.split()) or "#"  # a number may be padded to a fixed width

@@ -194,8 +194,18 @@ IN_A_PACKAGE = (
         python("f", IN_A_PACKAGE) + "\n\tstatus = Code.WHAT\n\ttime = TIME\n>",
         python("f", IN_A_PACKAGE) + '\n\tstatus = 9\n\tdetails = "WHAT expired at TIME"\n>',
         python("WHAT", IN_A_PACKAGE) + " TIME",
+        "CRITICAL:of13:WHAT is corrupt since TIME",
     ],
-    ids=["a field", "apostrophes", "colours", "a prefix", "a status", "details", "a caller"],
+    ids=[
+        "a field",
+        "apostrophes",
+        "colours",
+        "a prefix",
+        "a status",
+        "details",
+        "a caller",
+        "a logger",
+    ],
 )
 def test_a_word_that_its_name_leaves_out_still_makes_another_crash(form: str) -> None:
     def ending(what: str, time: str) -> Violation:
