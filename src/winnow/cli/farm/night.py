@@ -85,6 +85,7 @@ def night(
     the disk on a healthy worker. Otherwise it exits with 3 if too little was judged, if a run could
     not be finished, or if a known bug could not be judged.
     """
+    from winnow.farm.client import FarmError
     from winnow.farm.frontend.api.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs
     from winnow.farm.records.encodings import lasting_id_of
@@ -109,14 +110,20 @@ def night(
     terms = _terms(fail_on, asked, rechecks)
     request = NightRequest(target, topologies, left_s, seed, events, count, terms)
     job = client.start_night(request, digest)
+    untold: list[Recheck] = []
 
     def replay_later_bugs() -> None:
-        later = known.recheck(time.monotonic() + RECHECK_WITHIN_S)
-        rechecks.extend(later)
-        again = replace(request, seconds=0, terms=_terms(fail_on, asked, later))
-        # After any other ending, the same request might start a new night.
-        if later and patiently(partial(client.status, job.job)).state in (*OPEN_STATES, "done"):
-            patiently(partial(client.start_night, again, digest))
+        """If the farm refuses this, the night goes on, and cannot pass without those replays."""
+        try:
+            untold.extend(known.recheck(time.monotonic() + RECHECK_WITHIN_S))
+            again = replace(request, seconds=0, terms=_terms(fail_on, asked, untold))
+            # After any other ending, the same request might start a new night.
+            if untold and client.status(job.job).state in (*OPEN_STATES, "done"):
+                client.start_night(again, digest)
+                rechecks.extend(untold)
+                untold.clear()
+        except FarmError as error:
+            note(f"No newly listed bug can be replayed just now: {error}")
 
     report = _follow(client, job, replay_later_bugs)
     fuzzed = [bug for bug, times in report.bugs if times]
@@ -176,7 +183,7 @@ def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -
     def tell(_job: Job) -> None:
         nonlocal told_s, looked_s
         if time.monotonic() - looked_s >= LOOK_FOR_BUGS_EVERY_S:
-            patiently(replay_later_bugs)
+            replay_later_bugs()
             looked_s = time.monotonic()
         if time.monotonic() - told_s >= every_s:
             note(_progress_of(patiently(report)))
@@ -184,7 +191,7 @@ def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -
 
     ended = follow(client, job, tell)
     if ended.state == "done" and ended.night and ended.night.undecided:
-        patiently(replay_later_bugs)
+        replay_later_bugs()
     return patiently(report)
 
 
