@@ -75,6 +75,7 @@ START_AT_ONCE = 64
 SAVE_AFTER_SHARE = 0.15
 # After the night's end, a shift that is under way gets this long to hand in what it has.
 LAST_CALL_S = 15.0
+MAKE_UP_S = 120.0  # more, while there are workers and lost runs that they have yet to make again
 # A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
 # later, and takes one night a second, since after its start it has to look at them all.
 MAKE_SURE_AFTER_S = 60.0
@@ -408,7 +409,9 @@ class Nights:
         # These and the list of what has ended must be taken at one moment, with no wait between.
         campaigns = self._open_in(night_id, "campaign")
         unsettled = len(self._open_in(night_id, "minimize"))
-        is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S
+        owes_runs = bool(account_of_leases(night).owed) and not night.is_futile
+        extra_s = MAKE_UP_S if owes_runs and workers else 0
+        is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S + extra_s
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         try:
             log = self.log_of(night_id)
@@ -417,7 +420,7 @@ class Nights:
             is_behind |= not (
                 are_packs_sorted and all(it.is_closed for it in night.leases.values())
             )
-            is_behind |= bool(account_of_leases(night).owed) and not night.is_futile
+            is_behind |= owes_runs
             # A futile night still waits for the shifts that are under way. The first to end may
             # all be those of one sick worker, and the night goes on if another does better.
             is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up

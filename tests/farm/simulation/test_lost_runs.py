@@ -126,6 +126,21 @@ def test_a_run_is_made_again_though_its_worker_and_its_coordinator_are_lost_at_o
     world.run(story())
 
 
+def test_a_night_waits_for_the_runs_of_a_coordinator_that_was_lost_near_its_end(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(175)
+        for node in (*world.workers, world.coordinators.pop()):
+            node.machine.is_dead = True
+        await world.start(coordinators=1, workers=1)
+        assert (await _verdict_on(world, night)).name == "passed"
+
+    world.run(story())
+
+
 def test_a_night_does_not_pass_if_nobody_is_left_to_make_a_lost_coordinators_runs(
     world: World, runs: Runs
 ) -> None:
