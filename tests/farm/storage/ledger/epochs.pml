@@ -5,7 +5,7 @@
  * A ledger is a set of writes, with one bit for each. Any step may be put off for any length of
  * time, which stands for every pause, partition and absence. The leader is left out: any write may
  * be proposed, and once a store has been reverted, so may a rival for the same place in the ledger.
- * There is no clock, so test_witnesses.py tests which reverts are noticed.
+ * There is no clock, so a long revert says which sign it leaves. test_witnesses.py tests the signs.
  *
  * These must be defined, and bound a check.
  *
@@ -274,6 +274,24 @@ inline empty_the_disk(it) {
     it.epoch = 0; it.reserved = 0; it.ledger = 0; it.list = 0
 }
 
+/* witnesses.py. After a long revert, a store may have just one of these signs. Its clock has a gap,
+ * or an acquaintance's clock has leapt, or it meets only strangers, and must wait for three peers. */
+#ifdef WITHOUT_WITNESSES
+#define NOTICES_A_LEAP false
+#else
+#define NOTICES_A_LEAP true
+#endif
+#ifdef WITHOUT_LEAVING_AFTER_A_STANDSTILL
+#define NOTICES_A_STANDSTILL false
+#else
+#define NOTICES_A_STANDSTILL true
+#endif
+#ifdef WITHOUT_DOUBTING_STRANGERS
+#define NOTICES_AMONG_STRANGERS false
+#else
+#define NOTICES_AMONG_STRANGERS true
+#endif
+
 /* Takes store i back to any ledger that any disk has ever held. */
 inline go_back() {
     CHOOSE(one, WAS_HELD); CHOOSE(two, WAS_HELD_THEN);
@@ -362,11 +380,15 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
     :: atomic { !is_calm && reverts < LONG_REVERTS && MAY_GO_BAD(_pid) ->
         reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
         stop(me); me.is_bad = true; i = _pid; go_back();
-#ifdef WITHOUT_WITNESSES
-        me.is_sure = true;
-#else
-        me.is_sure = false;
-#endif
+        if
+        :: me.is_sure = !NOTICES_A_STANDSTILL
+        :: me.is_sure = !NOTICES_A_LEAP
+        :: me.is_sure = !NOTICES_AMONG_STRANGERS
+        fi;
+        if
+        :: me.is_sure && (has_run >> me.epoch & 1) -> me.state = running; me.is_fenced = false
+        :: true
+        fi;
         done() }
 #endif
     od

@@ -88,6 +88,8 @@ def test_no_write_is_lost_and_the_farm_becomes_whole(settings: str, tmp_path: Pa
         ("THE_FRESH_WRITE", RETURNS, A_LOSS),
         ("HOLDING", REVERTS, A_LOSS),
         ("WITNESSES", LONG_REVERTS, A_LOSS),
+        ("LEAVING_AFTER_A_STANDSTILL", LONG_REVERTS, A_LOSS),
+        ("DOUBTING_STRANGERS", LONG_REVERTS, A_LOSS),
         ("DOUBT", NEW_EPOCHS, A_LOSS),
         ("ASKING_THE_UNFIT", UNFIT_STORES, A_LOSS),
         ("THE_LEAST_VERSION", RETURNS, A_LOSS),
