@@ -15,6 +15,6 @@
 
 **Fix.** A store remembers each run of each peer that it has heard. That is no less strict for a real revert, which takes this memory back too. In 21 more of those random runs no store doubted itself, and the slowest resumed in 10.9 s. No rule of epochs or quorums has changed.
 
-**What is left.** A test whose whole process stands still for over 3 s, with two stores lost, still times out, since the four rightly wait. We tried hiding such pauses from the voters' clock, and took that out again: it changes a fault test's timing.
+**Why a test's process stands still.** A full garbage collection stops every thread, also the one by which a store sees that it runs. With the suite's modules loaded and no test run yet, one took 0.34 s of CPU, and 1.9 s on busy cores. The voters' fixture now freezes the heap that it finds. No clock, limit or fault has changed. If something else stops the process for over 3 s, the four still rightly wait. We tried hiding such pauses from the voters' clock, and took that out again: it changes a fault test's timing.
 
-**Tests.** `test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_late`, `test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth`.
+**Tests.** `test_the_heap_of_earlier_tests_is_not_collected_while_voters_run`, `test_four_stores_go_on_though_heartbeats_from_before_a_restart_arrive_late`, `test_four_stores_that_all_pause_after_two_were_lost_wait_for_a_fifth`.

@@ -1,6 +1,7 @@
 """Stores come back from a partition in which they took writes that were never committed."""
 
 import asyncio
+import gc
 import shutil
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -119,3 +120,10 @@ async def test_a_store_returns_once_four_others_commit_and_no_sooner(
         farm.cut_off([])
         await farm.whole()
         assert {voter.role and voter.role.epoch.number for voter in farm.voters.values()} == {1}
+
+
+async def test_the_heap_of_earlier_tests_is_not_collected_while_voters_run(tmp_path: Path) -> None:
+    """That would stop all the voters at once, and four of them would then wait for a fifth."""
+    earlier = [tmp_path]
+    async with running_voters(tmp_path, 6):
+        assert not any(each is earlier for each in gc.get_objects())

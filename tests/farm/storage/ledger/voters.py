@@ -7,6 +7,7 @@ other, or put a store's memory back.
 import asyncio
 import contextlib
 import copy
+import gc
 import itertools
 import logging
 import sqlite3
@@ -188,9 +189,13 @@ async def _nothing(*_: object) -> None:
 async def running_voters(folder: Path, count: int) -> AsyncIterator[Voters]:
     logging.getLogger("winnow.farm.storage.ledger").setLevel(logging.INFO)  # shown on a failure
     farm = Voters(folder, count)
+    # A full collection stops every thread, and after a whole suite's imports and tests it can take
+    # seconds. All voters would take that for a pause of their machines.
+    gc.freeze()
     try:
         await farm.start(*farm.names)
         await farm.whole()
         yield farm
     finally:
         await farm.kill(*farm.voters)
+        gc.unfreeze()
