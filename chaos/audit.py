@@ -17,6 +17,7 @@ from chaos.client import Access, Client
 from chaos.history import (
     AUDITOR,
     ENDLESS,
+    GREEDY,
     ControllerStarts,
     Fetched,
     Recorder,
@@ -45,15 +46,19 @@ class Audit:
     def await_the_jobs(self) -> tuple[Status, ...]:
         statuses: tuple[Status, ...] = ()
         progress: set[tuple[str, str, int]] = set()
-        moved_s = time.monotonic()
+        began_s = moved_s = time.monotonic()
         while time.monotonic() - moved_s < _STALL_S:
             listed = self._client().list_jobs()
             if listed.is_complete:
                 statuses = listed.statuses
                 if not any(status.is_open for status in statuses):
                     break
+                # A greedy controller's job should have failed long ago, and may go on for hours.
+                is_late = time.monotonic() - began_s > _IDLE_PATIENCE_S
                 for status in statuses:
-                    if status.is_open and status.night and status.target.startswith(ENDLESS):
+                    is_endless = status.night and status.target.startswith(ENDLESS)
+                    is_overdue = is_late and status.target.startswith(GREEDY)
+                    if status.is_open and (is_endless or is_overdue):
                         self._client().cancel(status.job)
                 latest = {(status.job, status.state, status.replays) for status in statuses}
                 if latest != progress:

@@ -151,14 +151,12 @@ class Load:
         with ThreadPoolExecutor(_POURERS) as pool:
             list(pool.map(partial(self._act, role=upload), names))
 
-    def submit_job(self, specimen: Specimen, label: str) -> None:
-        """Submits one more job, beside the rest of the load."""
-        data = self._plant(specimen, label)
-
-        def submit(client: Client) -> None:
-            self._submit(client, lambda: client.submit(data, label, label))
-
-        self._act(f"guest{next(self._guests)}", submit)
+    def submit_job(self, specimen: Specimen, label: str, target: str | None = None) -> str | None:
+        """Submits one more job, beside the rest of the load, and gives its id."""
+        data = self._plant(specimen, label, target)
+        with self.guest("author") as client:
+            receipt = self._submit(client, partial(client.submit, data, label, label))
+        return receipt.job if receipt else None
 
     def probe(self, traces: list[str], patience_s: float, store: Access | None = None) -> None:
         """Fetches each of these traces until it comes, or until none has come for a while.

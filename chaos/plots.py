@@ -11,6 +11,7 @@ from chaos.aimed import (
     clocks,
     credentials,
     epochs,
+    fixes,
     greedy,
     half_lost,
     hangs,
@@ -284,4 +285,5 @@ PLOTS = {
     "replace-two-stores": Plot(zones.replace_two_running_stores, needs_root=True),
     "split-in-halves": Plot(zones.split_in_halves, needs_root=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
+    "fail-after-a-fix": Plot(fixes.submit_an_old_failure_of_a_fixed_bug, is_long=True),
 }

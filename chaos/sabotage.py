@@ -132,15 +132,9 @@ SABOTAGES = {
     ),
     "any-failure-reopens-a-bug": Sabotage(
         "fixed-bugs-stay-fixed",
-        _CALM * 4,
-        (
-            Edit(
-                "farm/triage/states.py",
-                "key=lambda each: each.unix_s",
-                "key=lambda each: isinstance(each, _Sighting)",
-            ),
-            Edit("farm/triage/states.py", " and self._reopens(event, fix)", ""),
-        ),
+        ("fail-after-a-fix",),
+        (Edit("farm/triage/states.py", " and self._reopens(event, fix)", ""),),
+        "--nights",
     ),
     "only-the-last-build-is-listed": Sabotage(
         "builds-are-kept",

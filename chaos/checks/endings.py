@@ -15,15 +15,15 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
     results = {each.result_id: each.result for each in history.of(Examined) if each.result}
     may_be_cancelled = {each.job for each in history.of(Polled) if each.is_cancel}
     for job, status in final.items():
+        if labels[job].startswith(GREEDY):
+            if status.state != "failed" or labels[job].split("-")[1] not in status.reason:
+                yield f"job {job} ({labels[job]}) is {status.state}, and is not told of its limit"
+            continue
         # A night that is cancelled takes its campaigns with it, but not their failures.
         with_it = status.part_of if status.kind == "campaign" else None
         if status.state == "cancelled" and {job, with_it} & may_be_cancelled:
             continue
         if labels[job].startswith(HOSTILE) and not status.is_open:
-            continue
-        if labels[job].startswith(GREEDY):
-            if status.state != "failed" or labels[job].split("-")[1] not in status.reason:
-                yield f"job {job} ({labels[job]}) is {status.state}, and is not told of its limit"
             continue
         if status.state == "duplicate":
             if flaw := _flaw_of_duplicate(status, final.get(status.duplicate_of or "")):
