@@ -223,6 +223,19 @@ def test_uploads_beyond_the_room_are_pushed_back(farm: Served, http: httpx.Clien
     assert http.post("/v1/traces", content=TRACE).status_code == 200
 
 
+def test_a_burst_of_searches_is_pushed_back_and_keeps_out_no_urgent_job_or_other_upload(
+    farm: Served, http: httpx.Client
+) -> None:
+    count = intake.ROOM_BYTES // MAX_TRACE_BYTES
+    burst = [_begin_upload(farm, MAX_TRACE_BYTES, b"x") for _ in range(count)]
+    http.get("/v1/jobs")
+    queries = ("priority=urgent", "minimize=false", "priority=normal")
+    codes = [http.post(f"/v1/traces?{each}", content=TRACE).status_code for each in queries]
+    for upload in burst:
+        upload.close()
+    assert codes == [200, 200, 429]
+
+
 _JSON = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(),
     lambda inner: st.lists(inner, max_size=3) | st.dictionaries(st.text(), inner, max_size=3),

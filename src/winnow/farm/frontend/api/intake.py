@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 from fastapi import Request
 from starlette.requests import ClientDisconnect
@@ -15,6 +15,10 @@ ROOM_BYTES = MAX_FILE_BYTES + 64 * 2**20
 # Every request counts as at least this large, which also bounds the number of small ones.
 LEAST_CHARGE_BYTES = 2 * 2**20
 WAIT_FOR_ROOM_S = 1.0
+# Ordinary searches come in bursts, so they have limits of their own. Urgent jobs and other uploads
+# then find room, and wait behind few traces to be checked and saved.
+ROOM_FOR_SEARCHES_BYTES = ROOM_BYTES - 32 * 2**20
+SEARCHES_AT_ONCE = 32
 # An upload that stalls for this long, or is slower than this, is dropped to free its room.
 STALL_S = 10.0
 SLOWEST_BYTES_PER_S = 100_000
@@ -27,26 +31,33 @@ class Intake:
     """
 
     def __init__(self) -> None:
-        self._free_bytes = ROOM_BYTES
-        self._in_line = asyncio.Lock()
-        self._was_freed = asyncio.Event()
+        self._room = _Room(ROOM_BYTES, ROOM_BYTES // LEAST_CHARGE_BYTES)
+        self._room_for_searches = _Room(ROOM_FOR_SEARCHES_BYTES, SEARCHES_AT_ONCE)
 
     @asynccontextmanager
-    async def body(self, request: Request, limit_bytes: int) -> AsyncIterator[bytes]:
+    async def body(
+        self, request: Request, limit_bytes: int, *, is_an_ordinary_search: bool = False
+    ) -> AsyncIterator[bytes]:
         """Gives the request's whole body, whose room stays taken until the block ends."""
         declared = request.headers.get("content-length", "")
         size_bytes = int(declared) if declared.isdecimal() else limit_bytes
         if size_bytes > limit_bytes:
             raise _too_large(limit_bytes)
-        charge_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
-        await self._reserve(charge_bytes)
-        try:
+        its_part = self._room_for_searches.taken if is_an_ordinary_search else nullcontext
+        async with its_part(size_bytes), self._room.taken(size_bytes):
             yield b"".join([piece async for piece in receive(request, size_bytes)])
-        finally:
-            self._free_bytes += charge_bytes
-            self._was_freed.set()
 
-    async def _reserve(self, size_bytes: int) -> None:
+
+class _Room:
+    def __init__(self, size_bytes: int, most_requests: int) -> None:
+        self._free_bytes = size_bytes
+        self._least_charge_bytes = size_bytes // most_requests
+        self._in_line = asyncio.Lock()
+        self._was_freed = asyncio.Event()
+
+    @asynccontextmanager
+    async def taken(self, size_bytes: int) -> AsyncIterator[None]:
+        size_bytes = max(size_bytes, self._least_charge_bytes)
         try:
             # Requests get room in order of arrival, or small ones would keep a large one out.
             async with asyncio.timeout(WAIT_FOR_ROOM_S), self._in_line:
@@ -56,6 +67,11 @@ class Intake:
                 self._free_bytes -= size_bytes
         except TimeoutError:
             raise ApiError("busy", "more is arriving than can be saved; try again") from None
+        try:
+            yield
+        finally:
+            self._free_bytes += size_bytes
+            self._was_freed.set()
 
 
 def _too_large(limit_bytes: int) -> ApiError:

@@ -66,12 +66,18 @@ def _body(shape: type, path: str) -> Any:
             await farm.prove(farm.storage.require_writable())
         else:
             await farm.prove(farm.tokens.refresh())
-        async with farm.intake.body(
-            request, farm.max_trace_bytes if shape is bytes else limit
-        ) as data:
+        limit = farm.max_trace_bytes if shape is bytes else limit
+        is_search = path == "traces" and _is_an_ordinary_search(request)
+        async with farm.intake.body(request, limit, is_an_ordinary_search=is_search) as data:
             yield data if shape is bytes else await vet(partial(_parse, shape=shape), data)
 
     return Depends(read)
+
+
+def _is_an_ordinary_search(request: Request) -> bool:
+    query = request.query_params
+    is_only_saved = query.get("minimize", "").lower() in ("false", "0")
+    return not is_only_saved and query.get("priority") != "urgent"
 
 
 def _parse(data: bytes, shape: type) -> object:
