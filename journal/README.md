@@ -724,6 +724,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [The searches of several nights starved their fuzzing](bugs/several-nights-searches-starved-fuzzing.md)
 - [Campaigns that need several cores stopped each other for ever](bugs/campaigns-stopped-each-other-for-ever.md)
 - [A job that was due less than one worker never started](bugs/a-small-share-never-got-a-worker.md)
+- [A task that hung on one machine held its search for up to 40 minutes](bugs/a-stuck-task-held-a-search.md)
+- [A search that waited for its coordinator did not say so](bugs/a-search-did-not-say-that-it-waited-for-a-plan.md)
+- [A night's last run queued behind all later campaigns](bugs/a-nights-last-run-queued-behind-later-campaigns.md)
+- [An urgent job that was due less than a worker waited for 10 s](bugs/an-urgent-job-with-a-small-share-waited.md)
+- [A burst of searches kept out urgent jobs and other uploads](bugs/a-burst-of-searches-was-not-pushed-back.md)
 - [Notes on an unsorted entry vanished](bugs/notes-on-an-unsorted-entry-vanished.md)
 - [A night passed on the word of a revoked machine](bugs/a-night-passed-on-a-revoked-machines-word.md)
 - [After three searches with no result, look-alikes ended unsearched](bugs/look-alikes-of-fruitless-searches-were-not-searched.md)

@@ -12,7 +12,7 @@ Those must count against a certificate, and until the replay has ended the two c
 **Fix.** The stopped replay is replaced, and counts against the certificate all the same, as a flood already did. A batch with one such replay needs four hits of six, and with two it needs five of seven. So no batch passes that would have failed, and a bug that always comes back is always certified.
 A replay in real time is stopped after 15 s and three times the slowest of at least three others that were no smaller. That happens twice for one trace at most, and on two machines for one job, which then avoids them (`health/stragglers.py`). The result's stated rate includes the stopped replays.
 
-**What is left.** A third hung replay of one batch is waited for. So is one whose like take over 10 s anyway, or that has many rounds to play.
+**What is left.** A third hung replay of one batch is waited for. So is one whose like take over 10 s anyway, or that has many rounds to play. [A later fix](a-stuck-task-held-a-search.md) stops four.
 
 **A related change.** A machine earned trust as a whole, but was discredited one worker at a time, so a lying machine of 32 workers had 32 lives in each job. It is now discredited as a whole. A farm that cannot do without the machine still shuns the workers that were caught.
 

@@ -13,8 +13,9 @@ from tests.farm.simulation.test_crowding import submit
 from tests.farm.simulation.test_sharing import _submit_endless
 from tests.farm.simulation.test_standstills import ENDLESS, _fuzz, fuzzing  # noqa: F401 (a fixture)
 from tests.farm.simulation.world import World
+from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan
-from winnow.farm.messages import Failed, Outcome, Replay, Task
+from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Task
 from winnow.farm.teams import Commission, Priority
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
@@ -68,6 +69,48 @@ def test_a_campaign_that_is_due_less_than_a_worker_gets_its_turn_beside_long_one
         await asyncio.sleep(20)
         assert len(fuzzing) == 4 and sum(task not in fuzzing for task in before) <= 2
 
+    world.run(story())
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_an_urgent_campaign_that_is_due_less_than_a_worker_starts_within_2_s(
+    fuzzing: list[Task], coordinators: int
+) -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators, workers=4)
+        for team in "abcd":
+            await _campaigns(world, 4, ENDLESS, team, "normal")
+        await asyncio.sleep(20)
+        urgent = await _campaigns(world, 1, 5, "a", "urgent")
+        await world.until(lambda: urgent in {task.job for task in fuzzing}, within_s=2)
+
+    world.run(story())
+
+
+def test_a_nights_later_runs_do_not_queue_behind_the_campaigns_that_came_after_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, usual = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            task = replace(task, work=replace(task.work, seconds=world.campaign_s))
+        return await usual(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        request = NightRequest(TARGET, {"large": TOPOLOGY}, 36_000, seed=1, count=5)
+        night = await world.ask(
+            lambda it: it.nights.start(request, "key", "test", it.storage.ledger.unix_s())
+        )
+        await asyncio.sleep(2)
+        for build in range(100):
+            await _fuzz(world, 1, 1, f"build{build}")
+        await world.until(lambda: not world.job(night.job).is_open, within_s=90)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
 
 

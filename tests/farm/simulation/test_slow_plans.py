@@ -7,9 +7,10 @@ from concurrent.futures import Future
 import pytest
 
 from tests.farm.simulation.schedule import run_schedule
+from tests.farm.simulation.test_crowding import submit
 from tests.farm.simulation.world import Node, World
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.coordinator.plan_throttle import Planning, PlanningThreads
+from winnow.farm.coordinator.plan_throttle import PLANS_AT_ONCE, Planning, PlanningThreads
 
 
 def test_the_event_loop_does_not_wait_for_a_slow_plan_and_is_told_when_it_is_ready() -> None:
@@ -62,3 +63,29 @@ def test_the_promises_hold_and_nothing_touches_a_search_while_it_plans_in_the_ba
         watch(name)
     monkeypatch.setattr(World, "new_coordinator", with_slow_plans)
     assert run_schedule(seed).replays and not touched
+
+
+def test_searches_say_that_they_wait_for_a_slow_plan_whether_it_is_theirs_or_not(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, threads = World(seed=1), PlanningThreads(lambda: None)
+
+    def start(planning: Planning) -> Future[list[int]]:
+        plan = Future[list[int]]()
+        asyncio.get_running_loop().call_later(50 - world.now_s, plan.set_result, planning())
+        return plan
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        coordinator = world.coordinators[0].coordinator
+        assert coordinator is not None
+        coordinator.dispatcher.throttle.threads = threads
+        jobs = [await submit(world, f"look{number}") for number in range(PLANS_AT_ONCE + 1)]
+        await asyncio.sleep(45)
+        reason = "it waits for its coordinator to choose its next replays"
+        assert {world.job(job).reason for job in jobs} == {reason}
+        await asyncio.sleep(10)
+        assert not any(world.job(job).reason for job in jobs)
+
+    monkeypatch.setattr(threads, "start", start)
+    world.run(story())

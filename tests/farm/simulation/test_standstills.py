@@ -145,18 +145,23 @@ def test_a_job_says_that_it_waits_for_a_free_worker(fuzzing: list[Task]) -> None
 def test_a_search_names_the_worker_whose_replay_it_waits_for(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    world, quick = World(seed=1), StandinPerformer.perform
+    world, quick, held = World(seed=1), StandinPerformer.perform, set[int]()
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
         outcome = await quick(self, task, permit)
-        await asyncio.sleep(max(100 - world.now_s, 0) * isinstance(task.work, Replay))
+        if isinstance(task.work, Replay):
+            held.add(task.work.number)
+            try:
+                await asyncio.sleep(max(100 - world.now_s, 0))
+            finally:
+                held.remove(task.work.number)
         return outcome
 
     async def story() -> None:
         await world.start(coordinators=1, workers=4)
         job = await submit(world, "look")
         await asyncio.sleep(40)
-        worker = next(each.worker for each in world.sightings if each.replay.number == 0)
+        worker = next(each.worker for each in world.sightings if each.replay.number == min(held))
         assert world.job(job).reason == f"it waits for a replay on {worker}"
         await asyncio.sleep(60)
         assert (world.job(job).state, world.job(job).reason) == ("running", "")
@@ -165,12 +170,12 @@ def test_a_search_names_the_worker_whose_replay_it_waits_for(
     world.run(story())
 
 
-def test_as_many_hung_replays_are_stopped_as_a_certificate_can_bear() -> None:
+def test_as_many_hung_replays_count_against_a_certificate_as_it_can_bear() -> None:
     stragglers, replay = Stragglers(), Replay("trace", 0, Subsequence((1,)), True, real_time=True)
     for _ in range(3):
         stragglers.note_answer(replay, Replayed(Attempt("reproduced", "", seconds=2.0)))
-    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabb"]
-    assert [each is not None for each in answers] == [True, True, True, False]
+    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabbb"]
+    assert [*map(type, answers)] == [Replayed, Replayed, Replayed, Failed, type(None)]
 
 
 def test_no_worker_rests_for_over_two_minutes_after_a_shortage_of_cpu(

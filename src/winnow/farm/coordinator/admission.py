@@ -121,12 +121,13 @@ def admit(
     places = workers - sum(map(backlog.may_show_a_new_bug, young))
     maybe_new = [job for at, job in enumerate(maybe_new) if at < places or not job.part_of]
     front = [job.job for job in maybe_new if is_crowded or job.needs_no_search]
-    admitted: dict[str, Lane] = dict.fromkeys(front, "front")
+    admitted: dict[str, Lane] = {}
     # Urgent jobs need no room, until a team has as many going as would fill the farm.
     hurried = Counter(job.team for job in going if job.priority == "urgent")
     for team, urgent in backlog.urgent.items():
         for job_id in islice(urgent, max(capacity - hurried[team], 0)):
-            admitted.setdefault(job_id, "ordinary")
+            admitted[job_id] = "ordinary"
+    admitted |= dict.fromkeys(front, "front")
     ordinary = _by_turns(going, backlog, room - len(admitted), admitted, weights or {})
     return admitted | dict.fromkeys([*ordinary, *campaigns], "ordinary")
 
@@ -175,8 +176,12 @@ def _next_campaigns(
 
 
 def _deal_evenly(places: int, wanted: Counter[CampaignLine]) -> Iterator[tuple[CampaignLine, int]]:
-    """If there are more lines than places, the first lines get one each."""
-    lines = list(wanted)[:places]
+    """If there are more lines than places, the first lines get one each, and so does each night.
+
+    A night makes its runs a few at a time, so each would otherwise go to the back of the queue.
+    """
+    lines = [line for at, line in enumerate(wanted) if at < places or line.is_a_night]
+    places = max(places, len(lines))
     for dealt, line in enumerate(sorted(lines, key=wanted.__getitem__)):
         due = min(wanted[line], math.ceil(places / (len(lines) - dealt)))
         places -= due

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from winnow.farm.coordinator.census import Census, sample_of
 from winnow.farm.coordinator.claims import Claim, HeadCount
-from winnow.farm.coordinator.job_runs.base import JobRun
+from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.leases import MachineLease
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import CALL_EVERY_S, Call, Fuzz, Place, Replay, Replayed, Task
+from winnow.farm.messages import CALL_EVERY_S, Call, Fuzz, Outcome, Place, Replay, Task
 
 # A job that went before the others must get as far as starting a replay, even if more jobs are in
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
@@ -31,6 +31,7 @@ PREPARATION_S = 1200.0
 SILENT_AFTER_S = 2.5 * CALL_EVERY_S
 # A job says what it waits for once it has stood still for this long.
 WAITS_QUIETLY_S = 30.0
+A_PLAN = "its coordinator to choose its next replays"
 
 NO_WANTS = (0, 0), (frozenset[str](), frozenset[str]())
 
@@ -52,7 +53,7 @@ class Assignment:
     is_held: bool = False  # the worker has said that it holds the task
     started_s: float = math.inf  # when the worker said that the replay is under way
     stop_reason: str | None = None  # set once the worker has been told to stop
-    stand_in: Replayed | None = None  # the answer that counts for a straggler once it has stopped
+    stand_in: Outcome | None = None  # the answer that counts for a straggler once it has stopped
     helpers: list["KnownWorker"] = field(default_factory=list)  # that give it their cores
 
     def take_on(self, helper: "KnownWorker") -> None:
@@ -71,6 +72,14 @@ class Assignment:
     @property
     def is_replay(self) -> bool:
         return isinstance(self.task.work, Replay)
+
+    @property
+    def may_be_moved(self) -> bool:
+        """Whether no answer is skewed if it is begun again elsewhere for being slow."""
+        work = self.task.work
+        if isinstance(work, Replay) and self.has_started:
+            return not (work.real_time or work.in_batch or work.is_whole)
+        return isinstance(self.run, LoggedRun)
 
     @property
     def is_saved(self) -> bool:
@@ -125,6 +134,7 @@ class HeldJob:
     is_blocked: bool = False  # its status says that no worker that is there may do its tasks
     barred: frozenset[str] = frozenset()  # from a campaign's next task
     served_s: float = 0.0  # when it last had a task out, or wanted none
+    plan_due_s: float = math.inf  # since when it has been planning, or waiting for its turn to
     # What has become of its tasks. The run cannot be told of that while it is planning.
     untold: list[Callable[[], None]] = field(default_factory=list)
 
@@ -182,6 +192,8 @@ class HeldJob:
 
     def awaited(self, now_s: float) -> str:
         """What the job has been waiting for, in words, if that has taken long."""
+        if now_s - self.plan_due_s > WAITS_QUIETLY_S:
+            return A_PLAN
         if not (tasks := list(self.assignments.values())):
             return "a free worker" if now_s - self.served_s > WAITS_QUIETLY_S else ""
         oldest, youngest = tasks[0], tasks[-1]

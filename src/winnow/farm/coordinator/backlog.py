@@ -73,10 +73,11 @@ class CampaignLine(NamedTuple):
     team: str
     priority: str
     night: str
+    is_a_night: bool  # and not the campaigns of one plan
 
     @classmethod
     def of(cls, job: Job) -> "CampaignLine":
-        return cls(job.team, job.priority, night_of(job))
+        return cls(job.team, job.priority, night_of(job), bool(job.part_of))
 
 
 def line_of(job: Job) -> str:

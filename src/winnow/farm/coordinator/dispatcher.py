@@ -289,27 +289,32 @@ class Dispatcher:
         elif assignment.stop_reason and now_s - self._stopping[assignment] > STOP_PATIENCE_S:
             self._lose(assignment, assignment.stop_reason, now_s)
         elif assignment.stop_reason is None:
-            replay = (
-                assignment.task.work,
-                assignment.worker.place,
-                now_s - assignment.started_s,
-            )
-            if stand_in := assignment.run.health.stragglers.give_up_on(*replay):
-                assignment.stand_in = stand_in
-                self._stop(assignment, stand_in.attempt.reason)
+            self._give_up_if_slow(assignment, now_s)
+
+    def _give_up_if_slow(self, assignment: Assignment, now_s: float) -> None:
+        health, task, place = assignment.run.health, assignment.task, assignment.worker.place
+        ran_s, held_s = now_s - assignment.started_s, now_s - assignment.began_s
+        assignment.stand_in = health.stragglers.give_up_on(task.work, place, ran_s)
+        if assignment.stand_in or (
+            assignment.may_be_moved and health.give_up_if_stuck(task, place, held_s, now_s)
+        ):
+            self._stop(assignment, f"{place.worker} had it for far longer than others took")
 
     def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
         """Notes what a job waits for, and whether any worker could do its tasks."""
         claim = held_job.claim
         is_waiting = bool(held_job.counted[0]) and not held_job.assignments
         held_job.served_s = held_job.served_s if is_waiting else now_s
+        patience_s = PRE_EMPT_AGAIN_S if claim.priority == "urgent" else OVERDUE_S
         if claim.group != CAMPAIGNS:
-            patience_s = 0 if claim.group == _CHECKS else OVERDUE_S  # which has waited already
+            patience_s = 0 if claim.group == _CHECKS else patience_s  # which has waited already
             claim.stands_still = now_s - held_job.served_s > patience_s
-        elif now_s - held_job.served_s > OVERDUE_S and not held_job.barred:
+        elif now_s - held_job.served_s > patience_s and not held_job.barred:
             claim.is_starved = not claim.running and claim.owed_s > 0
         barred = held_job.barred if claim.group == CAMPAIGNS else claim.barred
         has_nobody = is_waiting and barred and not self.scheduler.census.has_others_than(barred)
+        needs_a_plan = held_job.run in self.throttle.late or self.is_planning(held_job.run)
+        held_job.plan_due_s = min(held_job.plan_due_s, now_s) if needs_a_plan else math.inf
         health = held_job.run.health
         waits = health.note_blocked(bool(has_nobody)), held_job.awaited(now_s)
         if waits != (held_job.is_blocked, health.awaited):
@@ -427,6 +432,7 @@ class Dispatcher:
             held_job.claim.cost_s = run.cost_s
             if was_planning and not self.is_planning(run):
                 self.changed.add(run.job.job)
+                held_job.plan_due_s = math.inf
                 held_job.tell_the_run(now_s)
         self._count_wants(held_job)
         if held_job.claim.group != CAMPAIGNS:
@@ -449,8 +455,8 @@ class Dispatcher:
         so.
         """
         self.throttle.earn(now_s)
-        while self.throttle.late and self.throttle.has_time:
-            self._review(self._held_jobs[next(iter(self.throttle.late)).job.job], now_s)
+        while self.throttle.has_time and (run := self.throttle.next_in_line()):
+            self._review(self._held_jobs[run.job.job], now_s)
 
     def _count_wants(self, held_job: HeldJob) -> None:
         """Tells the scheduler how many more tasks this job has, and which workers may not do

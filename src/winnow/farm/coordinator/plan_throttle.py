@@ -14,6 +14,7 @@ import math
 from collections.abc import Callable
 from concurrent import futures
 from functools import partial
+from itertools import chain
 
 from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -57,10 +58,16 @@ class PlanThrottle:
         self._stopwatch = stopwatch
         self._credit_s = {EASY_PART: LEEWAY_S, MOST_PART: LEEWAY_S}  # what is left of each part
         self._earned_until_s = -math.inf
+        self._was_urgent = False  # the job that planned last
 
     @property
     def has_time(self) -> bool:
         return self._credit_s[MOST_PART] > -LEEWAY_S and len(self.under_way) < PLANS_AT_ONCE
+
+    def next_in_line(self) -> JobRun | None:
+        """The run that has waited longest to plan, but urgent jobs get every other turn."""
+        urgent = (run for run in self.late if run.job.priority == "urgent")
+        return next(chain(() if self._was_urgent else urgent, self.late), None)
 
     def earn(self, now_s: float) -> None:
         """Adds to the CPU time that jobs may spend on choosing replays, for the time that has
@@ -88,11 +95,11 @@ class PlanThrottle:
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
             return []
-        is_next = is_urgent or next(iter(self.late), run) is run
-        if not self.has_time or not is_next:
+        if not (self.has_time and (is_urgent or self.next_in_line() in (run, None))):
             self.late[run] = None
             return []
         self.late.pop(run, None)
+        self._was_urgent = run.job.priority == "urgent"
         began_s = self._stopwatch()
         if self.threads is None:
             unwanted = run.plan(slots, now_s, strain)

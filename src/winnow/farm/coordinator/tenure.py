@@ -24,6 +24,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from winnow.farm.coordinator.admission import is_first_of_group
+from winnow.farm.coordinator.assignments import A_PLAN
 from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun, LoggedRun
@@ -32,7 +33,7 @@ from winnow.farm.coordinator.job_runs.guess_run import GuessRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
 from winnow.farm.coordinator.job_runs.sorting_run import SortingRun
-from winnow.farm.jobs import OPEN_STATES, Job, Lane
+from winnow.farm.jobs import OPEN_STATES, WAITS_FOR, Job, Lane
 from winnow.farm.messages import PERMIT_S, in_batches
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
@@ -235,6 +236,10 @@ class Tenure:
         while True:
             self.wake.clear()
             if self._dispatcher.is_planning(run):
+                reason = f"{WAITS_FOR} {A_PLAN}"
+                if shown and shown.reason != reason and run.health.awaited == A_PLAN:
+                    shown = replace(shown, reason=reason)
+                    await self._show(shown, run.worker_s, is_over=False)
                 await self.wake.wait()
                 continue
             # The progress is read before the save, so that it shows nothing which is still unsaved.

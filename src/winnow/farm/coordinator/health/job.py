@@ -11,9 +11,10 @@ from winnow.farm.coordinator.health.setbacks import (
     Setbacks,
 )
 from winnow.farm.coordinator.health.stragglers import Stragglers
+from winnow.farm.coordinator.health.stuck_tasks import StuckTasks
 from winnow.farm.jobs import HELD_UP, WAITS_FOR
 from winnow.farm.machines.pools import voice_of
-from winnow.farm.messages import Failed, Place
+from winnow.farm.messages import Failed, Place, Task
 
 # A strike is a task that failed while its worker stayed alive, so the job is probably to blame.
 # So many in a row fail the job, unless they all came from so few machines that those may be sick.
@@ -43,6 +44,7 @@ class JobHealth:
         self.awaited = ""  # the worker or task for which it has long been waiting, in words
         self.strikes = 0
         self.stragglers = Stragglers()
+        self.stuck_tasks = StuckTasks()
         self._census = census
         self._shunned = shunned
         self._setbacks = Setbacks(lambda some: census.may_have_others_than(some | shunned()))
@@ -70,6 +72,9 @@ class JobHealth:
         if (hung or slow) and not self._needs_the_hung:
             hung.update(name for place in slow for name in (place.machine, place.worker))
             self.benched |= self._census.dispensable_among(hung)
+        stuck_on = self.stuck_tasks.machines(now_s)
+        if stuck_on and not self._needs_the_hung and self._can_also_spare(stuck_on):
+            self.benched |= stuck_on
         self.is_resting = now_s < self._struck_s + self._rest_s or (
             self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
         )
@@ -141,6 +146,18 @@ class JobHealth:
         self._hangs[place] = kind, hung_s
         self._census.health.doubt_for_a_hang(place)
         self.note_ending(kind, place, Failed("they hang", "worker"), now_s, now_s)
+
+    def give_up_if_stuck(self, task: Task, place: Place, held_s: float, now_s: float) -> bool:
+        """Whether this task should go to another machine. If so, its machine is benched."""
+        is_stuck = self.stuck_tasks.is_stuck(task, place.machine, held_s, now_s)
+        if self._needs_the_hung or not (is_stuck and self._can_also_spare({place.machine})):
+            return False
+        self.stuck_tasks.note_stop(place.machine, held_s, now_s)
+        self.benched |= {place.machine}
+        return True
+
+    def _can_also_spare(self, machines: set[str]) -> bool:
+        return self._census.can_do_without(self.benched | self._shunned() | machines)
 
     def note_lost_worker(self, began_s: float, now_s: float) -> bool:
         """Counts a worker that vanished while it held a task of this job, begun at `began_s`.

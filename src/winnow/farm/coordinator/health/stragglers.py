@@ -7,6 +7,9 @@ after 2 s, and the fifth would wait out the target's `startup`, while its search
 The controller may just as well hang now and then on any machine. So a straggler counts against its
 certificate, as one more replay that did not show the bug. To stop it can then pass no batch that
 would have failed. Nor can it fail a dependable bug, since five hits of eight are enough.
+
+Two sick machines can hold four replays of one certificate. The fourth is merely lost, since by then
+all five replays that are judged must show the bug.
 """
 
 import math
@@ -14,14 +17,16 @@ from collections import Counter
 from typing import NamedTuple
 
 from winnow.farm.coordinator.health.setbacks import MOST_SICK_MACHINES
-from winnow.farm.messages import Outcome, Place, Replay, Replayed, Work
+from winnow.farm.messages import Failed, Outcome, Place, Replay, Replayed, Work
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.outcome import Reason
 
 LEAST_PATIENCE_S = 15.0
 TIMES_THE_SLOWEST = 3
 LEAST_TO_COMPARE = 3
-MOST_OF_ONE_TRACE = 3
+# With fewer to compare, one of them must be a hit, since a hit may take far longer than a miss.
+TIMES_THE_SLOWEST_OF_FEW = 10
+MOST_COUNTED, MOST_OF_ONE_TRACE = 3, 4
 
 
 class _Judged(NamedTuple):
@@ -29,6 +34,7 @@ class _Judged(NamedTuple):
     switches: float
     gaps_s: float
     round_s: float
+    is_hit: bool
 
 
 def _size_of(kept: Subsequence) -> tuple[int, float, float]:
@@ -49,9 +55,10 @@ class Stragglers:
             attempt = outcome.attempt
             if work.real_time and not work.is_whole and attempt.outcome != "inconclusive":
                 round_s = attempt.seconds / max(attempt.rounds, 1)
-                self._judged.append(_Judged(*_size_of(work.subsequence), round_s))
+                is_hit = attempt.outcome == "reproduced"
+                self._judged.append(_Judged(*_size_of(work.subsequence), round_s, is_hit))
 
-    def give_up_on(self, work: Work, place: Place, ran_s: float) -> Replayed | None:
+    def give_up_on(self, work: Work, place: Place, ran_s: float) -> Outcome | None:
         """If this task is a straggler, gives the answer that stands for it once it has stopped."""
         if ran_s < LEAST_PATIENCE_S or not (isinstance(work, Replay) and work.real_time):
             return None
@@ -59,16 +66,22 @@ class Stragglers:
         if len(voices) > MOST_SICK_MACHINES or self._stopped[kept] >= MOST_OF_ONE_TRACE:
             return None
         inputs, switches, gaps_s = _size_of(kept)
-        others_s = [
-            each.round_s * kept.repeat
+        others = [
+            each
             for each in self._judged
             if each.inputs >= inputs and each.switches >= switches and each.gaps_s >= gaps_s
         ]
-        if len(others_s) < LEAST_TO_COMPARE or ran_s < TIMES_THE_SLOWEST * max(others_s):
+        are_few = len(others) < LEAST_TO_COMPARE
+        if are_few and not any(each.is_hit for each in others):
+            return None
+        slowest_s = max(each.round_s for each in others) * kept.repeat
+        if ran_s < (TIMES_THE_SLOWEST_OF_FEW if are_few else TIMES_THE_SLOWEST) * slowest_s:
             return None
         self.places.add(place)
         self._stopped[kept] += 1
-        why = f"it was stopped after {ran_s:.0f} s, since others took {max(others_s):.1f} s at most"
+        why = f"it was stopped after {ran_s:.0f} s, since others took {slowest_s:.1f} s at most"
+        if self._stopped[kept] > MOST_COUNTED:
+            return Failed(why, "worker")
         stand_in = Attempt(
             "inconclusive", kept.identity(), reason=why, has_run=False, cause=Reason.OVERDUE
         )

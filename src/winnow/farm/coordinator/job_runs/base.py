@@ -316,6 +316,7 @@ class JobRun(ABC):
             self.tasks -= 1
             self.health.note_answer()
             self.health.stragglers.note_answer(task.work, outcome)
+            self.health.stuck_tasks.note_answer(task, now_s - began_s)
             self.absences.pop(_needs_of(task.work), None)
             return
         reason = outcome.reason

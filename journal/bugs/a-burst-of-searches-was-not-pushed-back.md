@@ -1,0 +1,13 @@
+# A burst of searches kept out urgent jobs and other uploads
+
+**How it showed.** During [bursts of searches](../scheduling-by-machine.md), an urgent job started after up to 19 s, and uploads took up to 23 s.
+
+**Found by.** `python -m bench.farm.burst`.
+
+**Cause.** An urgent job waited behind the burst in three queues. Searches could take all of a coordinator's room for uploads, which holds up to 160. A coordinator claimed the jobs of new failures before urgent ones, 50 at a time. And when planning had used up its time, the jobs that waited to plan were served in order of arrival.
+
+**Fix.** Ordinary searches get 32 uploads at a time, and all but 32 MiB of the room. More get 429 after a second, and clients try again. Urgent jobs are claimed first, and get every other turn to plan.
+
+**What is left.** All jobs still share the coordinator's one interpreter, and its one queue to the ledger.
+
+**Tests.** `test_a_burst_of_searches_is_pushed_back_and_keeps_out_no_urgent_job_or_other_upload`, `test_an_urgent_search_is_the_next_to_plan_however_many_were_waiting`.

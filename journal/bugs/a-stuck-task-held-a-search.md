@@ -1,0 +1,17 @@
+# A task that hung on one machine held its search for up to 40 minutes
+
+**How it showed.** Searches on real farms had stood still for over 20, 31 and 45 s, and those runs kept nothing that shows why. So we had each kind of task hang in turn, on two of five simulated machines that kept calling. A survey that hung for 100 s held its search for all that time. So did the making of a result, and four hung replays of one certificate. We cannot prove that these were the causes of the earlier standstills.
+
+**Found by.** An independent reading of the documents at 8c64a323, and that simulation.
+
+**Cause.** Only a replay that had started in real time was ever compared with its like. Any other task was taken back after twice its limit and 20 minutes. Two sick machines can also hold four of a certificate's five replays. Only three could be stopped, and only once three others had ended.
+
+**Fix.** A task that is held for 12 s, and three times as long as the job's other tasks took, goes to another machine (`health/stuck_tasks.py`). A job gives up on two machines at most, and only while three others are left.
+
+A certificate's replay may also be compared with a single hit, but must then take ten times as long. The first three that are stopped count against the certificate, as before. The fourth is merely lost, as on a dead machine. All five replays that are judged must then be hits.
+
+**Cost.** A task that is far slower than all before it, on any machine, is begun three times. That wastes 24 s, or six times the longest earlier task. An installation goes on meanwhile. The stated rate of a certificate with four stopped replays leaves the fourth out.
+
+**What is left.** A hung replay whose like take over 10 s is waited for three times as long, since until then it looks like a slow one. On a farm of three machines, no machine can be spared. The job's status names the worker in both cases.
+
+**Test.** `tests/farm/simulation/test_stuck_tasks.py`.

@@ -1,0 +1,73 @@
+"""Two machines that keep calling, and never end a task, hold no search for 30 s."""
+
+import asyncio
+from collections.abc import Callable
+from itertools import pairwise
+
+import pytest
+
+from bench.farm.standin import StandinPerformer
+from tests.farm.simulation.schedule import check_answer, check_starts
+from tests.farm.simulation.test_faulty_machines import _machine_at_work, _search
+from tests.farm.simulation.test_faulty_workers import CAUSE
+from tests.farm.simulation.world import World
+from winnow.farm.messages import Assemble, Audit, Outcome, Replay, Survey, Task, Work
+from winnow.farm.worker.node import Permit
+
+# Which tasks hang, and whether they first start their replay.
+HANGS: dict[str, tuple[Callable[[Work], bool], bool]] = {
+    "every task": (lambda _: True, False),
+    "surveys": (lambda work: isinstance(work, Survey), False),
+    "loading": (lambda work: isinstance(work, Replay), False),
+    "replays": (lambda work: isinstance(work, Replay), True),
+    "a certificate's replays": (lambda work: isinstance(work, Replay) and work.in_batch, True),
+    "checks": (lambda work: isinstance(work, Audit), False),
+    "making the result": (lambda work: isinstance(work, Assemble), False),
+}
+
+
+@pytest.mark.parametrize("cores", [1, 4])
+@pytest.mark.parametrize("what", HANGS)
+def test_two_machines_on_which_tasks_hang_hold_no_search_for_30_s(
+    what: str, cores: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, sick = World(seed=1), StandinPerformer.perform, set[str]()
+    hangs, starts_first = HANGS[what]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if hangs(task.work) and len(sick | {_machine_at_work(world)}) <= 2:
+            sick.add(_machine_at_work(world))
+            if starts_first:
+                await permit()
+            await asyncio.sleep(500)
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    job = _search(world, cores)
+    check_answer(world, job, CAUSE)
+    check_starts(world, job)
+    starts_s = [each.at_s for each in world.sightings if each.event == "start"]
+    assert len(sick) == 2 and world.now_s < 90
+    assert max(later - each for each, later in pairwise([3, *starts_s, world.now_s])) <= 30
+
+
+@pytest.mark.parametrize("kind", [Survey, Replay, Audit, Assemble])
+def test_tasks_that_are_slow_on_every_machine_are_stopped_on_two_at_most(
+    kind: type, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, stopped_on = World(seed=1), StandinPerformer.perform, set[str]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        began_s = world.now_s
+        try:
+            await asyncio.sleep(60 * isinstance(task.work, kind))
+        except asyncio.CancelledError:
+            if 10 < world.now_s - began_s < 50:  # and not because another answer made it needless
+                stopped_on.add(_machine_at_work(world))
+            raise
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    monkeypatch.setattr("tests.farm.simulation.test_faulty_machines.MACHINES", "abcdefghij")
+    check_answer(world, _search(world, cores=1), CAUSE)
+    assert len(stopped_on) <= 2
