@@ -7,9 +7,10 @@ from itertools import pairwise
 import pytest
 
 from bench.farm.standin import StandinPerformer
+from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.schedule import check_answer, check_starts
 from tests.farm.simulation.test_faulty_machines import _machine_at_work, _search
-from tests.farm.simulation.test_faulty_workers import CAUSE
+from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE
 from tests.farm.simulation.world import World
 from winnow.farm.messages import Assemble, Audit, Outcome, Replay, Survey, Task, Work
 from winnow.farm.worker.node import Permit
@@ -71,3 +72,50 @@ def test_tasks_that_are_slow_on_every_machine_are_stopped_on_two_at_most(
     monkeypatch.setattr("tests.farm.simulation.test_faulty_machines.MACHINES", "abcdefghij")
     check_answer(world, _search(world, cores=1), CAUSE)
     assert len(stopped_on) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can freeze after any last check")
+def test_a_worker_that_freezes_just_after_checking_its_permit_starts_no_replay_late(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest, frozen = World(seed=1), StandinPerformer.perform, list[Machine]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        async def permit_and_freeze() -> float:
+            start_by_s = await permit()
+            if not frozen and (machine := current_machine()):
+                frozen.append(machine)
+                machine.is_paused = True
+                await asyncio.sleep(0)
+            return start_by_s
+
+        return await honest(self, task, permit_and_freeze)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=5)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(30)
+        frozen[0].resume()
+        await asyncio.sleep(5)
+        check_starts(world, job)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until then it looks like a slow one")
+def test_a_hung_task_holds_no_search_for_30_s_though_its_others_are_slow(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, honest, tries_s = World(seed=1), StandinPerformer.perform, list[float]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        await asyncio.sleep(20 * isinstance(task.work, Survey))
+        if isinstance(task.work, Assemble):
+            tries_s.append(world.now_s)
+            await asyncio.sleep(500 * (len(tries_s) == 1))
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    _search(world, cores=1)
+    assert tries_s[1] - tries_s[0] <= 30
