@@ -60,6 +60,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Builds, and what reopens a bug](builds-and-reopening.md)
 - [The page that says why it fails](why-it-fails.md)
 - [The pages of a bug](bugs/pages.md)
+- [The playbook half applied new secrets](bugs/the-playbook-half-applied-new-secrets.md)
 
 ## Fuzzing and nights
 
@@ -366,6 +367,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A restore brought back deleted traces, and could lose one that it had put back](bugs/a-restore-and-the-retention.md)
 - [A restore dropped copies that it had not replaced](bugs/a-restore-dropped-copies-that-it-had-not-replaced.md)
 - [A restore from a store's own file left out its last writes](bugs/a-restore-left-out-a-stores-last-writes.md)
+- [A restore left a pool that nobody could revoke](bugs/a-restore-left-a-pool-that-nobody-could-revoke.md)
 - [A restore to a new farm brought back the tokens that a rotation had voided](bugs/a-restore-revived-voided-tokens.md)
 - [A result stated a rate that only the search's own load gave it](bugs/a-rate-that-needed-the-searchs-own-load.md)
 - [A restore undid a machine's revocation, and to repeat that did not help](bugs/a-restore-undid-a-revocation.md)
@@ -374,6 +376,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A result's rate counted starved replays that hit, and not those that missed](bugs/a-rate-counted-starved-hits.md)
 - [A retention of -1 days deleted every trace](bugs/a-negative-retention-deleted-every-trace.md)
 - [A retention turned "still there" into "fixed", and stopped `regress`](bugs/a-retention-closed-a-bug.md)
+- [A revoked Slurm node joined with its next job](bugs/a-revoked-slurm-node-joined-with-its-next-job.md)
 - [A revoked token could download for as long as its coordinator was cut off](bugs/a-revoked-token-read-from-a-cut-off-coordinator.md)
 - [A revoked token finished an upload, and got a job](bugs/a-revoked-token-finished-its-upload.md)
 - [A revoked token read at a coordinator that was cut off](bugs/a-revoked-token-read-at-a-cut-off-coordinator.md)

@@ -65,6 +65,25 @@
       failed_when: "'cannot work with this one' in asked.stdout"
       any_errors_fatal: true
 
+    - name: Read the secrets with which a store runs
+      ansible.builtin.slurp:
+        src: /etc/winnow/store.json
+      when: "'store' in roles_here and not all_at_once | default(false) | bool"
+      register: in_use
+      failed_when: false
+      no_log: true
+
+    - name: See that the new secrets can work with those
+      vars:
+        old: "{{ (in_use.content | b64decode | from_json).access }}"
+        new: "{{ (lookup('file', winnow_config ~ '/store.json') | from_json).access }}"
+      ansible.builtin.assert:
+        that: old.ledger_secret == new.ledger_secret and old.authority == new.authority
+        fail_msg: The secrets or the authority have changed, so every node must stop. Add -e all_at_once=true.
+        quiet: true
+      when: in_use.content is defined
+      any_errors_fatal: true
+
     # A node that runs keeps its own folder. It takes the new one at its next start.
     - name: Make it the current version
       ansible.builtin.file: { src: "{{ release }}", dest: /opt/winnow, state: link }

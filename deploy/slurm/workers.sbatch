@@ -22,4 +22,4 @@ export WINNOW_JOIN_TOKEN
 
 # `--each-core` takes the cores that the process is bound to.
 exec srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --cpu-bind=threads \
-    winnow worker --each-core --ephemeral --name "$SLURMD_NODENAME-$SLURM_JOB_ID"
+    winnow worker --each-core --ephemeral

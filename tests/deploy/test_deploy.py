@@ -18,6 +18,7 @@ from bench.storage.rig import Rig, running_stores
 from tests.docs.guides import mistakes_in
 from tests.farm.operate.test_local import WINNOW
 from winnow.cli.demo import _sample
+from winnow.farm.operate.certificates import Authority
 from winnow.farm.operate.configure import STORE_FILE, new_farm
 from winnow.farm.operate.readiness import awaiting_a_restart
 from winnow.farm.storage.access.calls import Report
@@ -109,6 +110,30 @@ def test_the_playbook_stops_at_once_for_a_store_that_its_inventory_lacks(tmp_pat
             [*command, DEPLOY / "ansible/farm.yml"], stdin=subprocess.DEVNULL, capture_output=True
         )
         assert (done.returncode != 0, b"Add s6 to [stores]" in done.stdout) == (last == 5,) * 2
+
+
+@pytest.mark.parametrize("change", ["nothing", "secrets", "authority"])
+def test_the_playbook_stops_for_new_secrets_before_it_changes_anything(
+    tmp_path: Path, change: str
+) -> None:
+    farm = new_farm()
+    farm.save(tmp_path / "etc/winnow")
+    if change == "secrets":
+        farm.renew_secrets()
+    elif change == "authority":
+        farm.issue_certificates(Authority.new())
+    farm.save(tmp_path)
+    text = (DEPLOY / "ansible/farm.yml").read_text().partition("Make it the current version")[0]
+    tasks = re.split(r"(?=^    - name: )", text.replace("/etc/", f"{tmp_path}/etc/"), flags=re.M)
+    checks = "".join(task for task in tasks if re.match(".*secrets", task))
+    (tmp_path / "play.yml").write_text(
+        f"- hosts: localhost\n  gather_facts: false\n  tasks:\n{checks}"
+    )
+    facts = json.dumps({"roles_here": ["store"], "winnow_config": str(tmp_path)})
+    command = ["ansible-playbook", "-e", facts, str(tmp_path / "play.yml")]
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert (done.returncode != 0, "all_at_once=true" in done.stdout) == (change != "nothing",) * 2
+    assert farm.store.access.ledger_secret not in done.stdout
 
 
 def test_a_playbook_that_was_interrupted_still_restarts_the_nodes_when_it_is_run_again(

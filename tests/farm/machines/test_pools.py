@@ -13,11 +13,13 @@ from tests.farm.frontend.api.served import ACCESS, WITH_AN_OPERATOR, Served, ser
 from tests.farm.frontend.api.test_app import NIGHT
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.client import Client, TokenError
+from winnow.farm.config import Token
 from winnow.farm.machines import keys
 from winnow.farm.machines.pools import JoinRequest, in_any_pool, name_in_pool, voice_of
 from winnow.farm.machines.shares import DiskQuotas
 from winnow.farm.messages import WORKER_PROTOCOL
 from winnow.farm.records.roster import MISSING_S, Presence, Roster
+from winnow.farm.records.tokens import TokenBook, digest_of
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError
 
 
@@ -109,6 +111,36 @@ def test_a_host_that_another_coordinator_has_just_revoked_gets_no_key(farm: Serv
     asyncio.run(ledger.append(keys.REVOKED_LOG, [entry], EMPTY))
     with pytest.raises(TokenError, match="has been revoked"):
         _joined(farm, token)
+
+
+@pytest.mark.parametrize("is_by_host", [True, False])
+def test_a_revoked_host_cannot_join_under_another_workers_name(
+    farm: Served, is_by_host: bool
+) -> None:
+    token, roster = _pool(farm, "pool"), Roster(MemoryStorage(farm.storage.contents).ledger)
+    _hear(roster, "node", machine := _joined(farm, token, "node-job1"))
+    asyncio.run(roster.revoke("node" if is_by_host else machine))
+    with pytest.raises(TokenError, match="has been revoked"):
+        Client([farm.url], token).join(JoinRequest("node-job2", runs_on="node"))
+    Client([farm.url], token).join(JoinRequest("other-job3", runs_on="other"))
+
+
+@pytest.mark.anyio
+async def test_a_restore_shuts_out_the_pools_whose_tokens_it_lacks(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def joined(secret: str, unix_s: int) -> str:
+        name = name_in_pool("node", digest_of(secret), is_ephemeral=False)
+        return keys.machine_named_in(keys.new_key(ACCESS, name, unix_s))
+
+    ledger = MemoryStorage().ledger
+    await TokenBook(ledger, ()).make(Token("kept", "join", "kept"), "admin")
+    monkeypatch.setattr(ledger, "taken_back_unix_s", lambda: 2000)
+    roster = Roster(ledger)
+    await roster.revoke_pools_with_no_token(TokenBook(ledger, ()))
+    assert joined("lost", 1000) in roster.revoked
+    others = joined("kept", 1000), joined("later", 3000), "w1-aaaaaa"
+    assert not any(machine in roster.revoked for machine in others)
 
 
 def test_a_coordinators_fast_clock_dates_no_key_past_a_revocation(

@@ -118,5 +118,5 @@ def _ask_to_join(token: str, host: str, is_ephemeral: bool, earlier_key: str) ->
         raise BadInputError(
             "--join needs a token (`winnow token make NAME --right join` makes one)"
         )
-    request = JoinRequest(host, is_ephemeral, earlier_key)
+    request = JoinRequest(host, is_ephemeral, earlier_key, socket.gethostname()[:64])
     return patiently(partial(Client.from_environment(token).join, request), FIRST_ANSWER_S)

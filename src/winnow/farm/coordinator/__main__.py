@@ -101,7 +101,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         duties = [
             coordinator.serve(),
             app.state.context.tokens.keep_fresh(),
-            coordinator.roster.keep(storage.bus),
+            coordinator.roster.keep(storage.bus, app.state.context.tokens),
             _Server(settings).serve([listener]),
             _start_afresh_if_replaced(storage.ledger),
             _stop_if_outdated(storage.ledger),

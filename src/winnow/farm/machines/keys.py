@@ -4,13 +4,14 @@ The proof is a keyed hash of the identity, under a secret that only stores and c
 the stores need no list of the machines, and one can be added without telling any node. An identity
 ends in the second at which it was made, in hex, and five random characters.
 
-The list of revoked machines has four kinds of entry, whose order does not matter:
+The list of revoked machines has five kinds of entry, whose order does not matter:
 
     w7-6b409a80k3x2c              this key, for good
     node_in_any_pool 1799395968   the keys that this host had got by joining, by the farm's clock
     w7 ban 9f86d081               all the keys that `winnow configure` makes for this host, since
                                   the farm cannot trust the clock that dates them
     w7-6b409b11p0a7e lift 9f86d081    but for this one, which the operator has taken back since
+    1799395968 only pool_9f86d081884c    the keys from before a restore, of any other pool
 """
 
 import hmac
@@ -46,6 +47,7 @@ class Revoked(set[str]):
         self._until_unix_s: dict[str, int] = {}  # by host, the date of its last key that is revoked
         self._bans: dict[str, set[str]] = {}  # by host
         self._lifted: dict[str, set[str]] = {}  # by identity
+        self.pools_at: dict[int, set[str]] = {}  # that had a token, by the time of each restore
 
     def read(self, entries: Iterable[bytes]) -> None:
         for entry in entries:
@@ -54,6 +56,8 @@ class Revoked(set[str]):
                     self._bans.setdefault(host, set()).add(ban)
                 case [machine, "lift", ban]:
                     self._lifted.setdefault(machine, set()).add(ban)
+                case [date, "only", *pools]:
+                    self.pools_at.setdefault(int(date), set()).update(pools)
                 case [host, date]:
                     self._until_unix_s[host] = max(int(date), self._until_unix_s.get(host, 0))
                 case _:
@@ -79,10 +83,16 @@ class Revoked(set[str]):
     def has_for_good(self, machine: str) -> bool:
         if not self.isdisjoint((machine, machine.rpartition("-")[0], voice_of(machine))):
             return True
-        host = revocable_name_of(machine)
-        if host not in self._until_unix_s or not (identity := IDENTITY.fullmatch(machine)):
+        if not (identity := IDENTITY.fullmatch(machine)):
             return False
-        return int(identity["date"] or "0", 16) <= self._until_unix_s[host]
+        date, pool = int(identity["date"] or "0", 16), voice_of(machine)
+        since = (pools for unix_s, pools in self.pools_at.items() if date <= unix_s)
+        has_lost_its_token = pool != machine and any(pool not in pools for pools in since)
+        return has_lost_its_token or date <= self._until_unix_s.get(revocable_name_of(machine), -1)
+
+
+def restore_entry(unix_s: int, pools: Iterable[str]) -> bytes:
+    return " ".join([str(unix_s), "only", *sorted(pools)]).encode()
 
 
 def ban_entry(host: str) -> bytes:

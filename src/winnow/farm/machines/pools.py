@@ -23,6 +23,7 @@ class JoinRequest(Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, Meta(min_length=1, max_length=255)]
     is_ephemeral: bool = False
     earlier_key: Annotated[str, Meta(max_length=200)] = ""  # which is kept, if it is still good
+    runs_on: Annotated[str, Meta(max_length=64)] = ""  # the host's own name, if `host` is a --name
 
 
 def pool_of_token(digest: str) -> str:

@@ -25,18 +25,21 @@ from winnow.farm.machines.keys import (
     Revoked,
     ban_entry,
     host_entry,
+    restore_entry,
     stem_of,
 )
 from winnow.farm.machines.pools import (
     in_any_pool,
     is_ephemeral,
     joining_of,
+    pool_of_token,
     revocable_name_of,
     voice_of,
 )
 from winnow.farm.messages import WORKER_PROTOCOL, worker_name
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
 
@@ -155,12 +158,13 @@ class Roster:
         others = (each for each, _ in self._heard.values() if each is not known)
         return known == agent or _count_workers([agent, *others]) <= MOST_WORKERS
 
-    async def keep(self, bus: Bus) -> None:
+    async def keep(self, bus: Bus, tokens: TokenBook) -> None:
         """Runs in a coordinator: listens to the workers, and saves the names that are new."""
         await bus.hear_machines(SUBJECT, self.hear)
         while True:
             with contextlib.suppress(StoreError):
                 await self.save()
+                await self.revoke_pools_with_no_token(tokens)
             await asyncio.sleep(SAY_EVERY_S)
 
     async def save(self) -> None:
@@ -215,7 +219,9 @@ class Roster:
         names = [in_any_pool(name)] if machines != {name} else []
         while names and not await self._append_revocation(ban_entry(name)):
             pass
-        names += [joining_of(revocable_name_of(name))] if voice_of(name) != name else []
+        if voice_of(name) != name:
+            hosts = {in_any_pool(each.host) for each in agents if each.machine == name}
+            names += map(joining_of, sorted({revocable_name_of(name), *hosts}))
         if names:
             # Until the first entries were committed, the host could still join for a later key.
             unix_s = await self._revoke_keys_so_far(names)
@@ -233,6 +239,14 @@ class Roster:
             )
         while entries := self.revoked.entries_to_take_back(machine):
             await self._append_revocation(entries[0])
+
+    async def revoke_pools_with_no_token(self, tokens: TokenBook) -> None:
+        """A ledger that was taken back lacks the later tokens, so nobody else could revoke them."""
+        unix_s = int(self._ledger.taken_back_unix_s())
+        while unix_s and unix_s not in self.revoked.pools_at:
+            await tokens.refresh()
+            pools = (pool_of_token(each.digest) for each in tokens.holders() if each.may_enrol)
+            await self._append_revocation(restore_entry(unix_s, pools))
 
     async def _revoke_keys_so_far(self, names: list[str]) -> float:
         """Gives the time up to which they are revoked."""

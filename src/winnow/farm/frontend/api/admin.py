@@ -99,16 +99,15 @@ async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
     name = pools.name_in_pool(wanted.host, own.holder.digest, wanted.is_ephemeral)
     key = keys.new_key(farm.access, name, unix_s)
     earlier = keys.machine_proved_by(farm.access, wanted.earlier_key)
-    host = pools.in_any_pool(wanted.host)
-    is_barred = revoked.has_host_since(host, own.holder.made_unix_s)
-    is_barred |= earlier in revoked and pools.voice_of(earlier or "") == pool
+    hosts = [pools.in_any_pool(host) for host in (wanted.host, wanted.runs_on) if host]
+    is_barred = earlier in revoked and pools.voice_of(earlier or "") == pool
     if earlier and earlier.rpartition("-")[0] != keys.stem_of(name):
         earlier = None  # it is of another host or pool
     if not earlier:  # a machine that keeps no folder comes back without its revoked key
         names = (pools.name_in_pool(wanted.host, own.holder.digest, it) for it in (False, True))
         is_barred |= any(map(revoked.has_a_key_named, names))
-        is_barred |= revoked.has_host_since(pools.joining_of(host), own.holder.made_unix_s)
-    if is_barred:
+        hosts += [*map(pools.joining_of, hosts)]
+    if is_barred or any(revoked.has_host_since(it, own.holder.made_unix_s) for it in hosts):
         advice = "to take it back, have it join with a new token"
         raise ApiError("not-allowed", f"the machine {wanted.host!r} has been revoked ({advice})")
     if earlier:
