@@ -419,13 +419,13 @@ async def test_a_farm_is_not_taken_for_unused_while_the_stores_with_its_jobs_are
     await back_up(access, saved)
     await submit(rig, a_trace(0), "key")
     await rig.kill(*STORES)
-    rig.wipe(*STORES[:3])
-    rig.start(*STORES[:3])
+    rig.wipe(*STORES[:4])  # fewer would wait for a quorum, and show no ledger at all
+    rig.start(*STORES[:4])
     async with contextlib.aclosing(calls.Caller(access)) as caller, asyncio.timeout(60):
-        while sum(bool(each.head) for each in (await caller.reports(access.voters)).values()) < 3:
+        while sum(bool(each.head) for each in (await caller.reports(access.voters)).values()) < 4:
             await asyncio.sleep(0.2)
     monkeypatch.setattr(backup, "PATIENCE_S", 2.0)
-    with pytest.raises(UnavailableError, match="store4 does not show"):
+    with pytest.raises(UnavailableError, match="store5 does not show"):
         await restore(access, saved, may_replace=False)
 
 
