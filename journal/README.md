@@ -711,6 +711,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
 - [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
 - [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)
+- [Duplicates that two muted bugs explain failed every night](bugs/duplicates-of-two-muted-bugs-failed-nights.md)
 - [A late failure took back that a night had failed](bugs/a-late-failure-acquitted-a-night.md)
 - [A lower limit of another kind excused a run that took too much](bugs/an-unrelated-limit-excused-a-run.md)
 - [A short network cut threw away a run that had no verdict](bugs/a-cut-threw-an-unknown-run-away.md)

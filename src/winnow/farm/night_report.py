@@ -90,7 +90,20 @@ def report_on(
         if bug.muted
         if (result := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug), job.build))
     }
-    return replace(report, verdict=judge_night(report, known, unmeant))
+    bugs = _without_muted_duplicates(report.bugs, found, sorter)
+    return replace(report, verdict=judge_night(replace(report, bugs=bugs), known, unmeant))
+
+
+def _without_muted_duplicates(
+    bugs: Sequence[tuple[Bug, int]], failures: Iterable[str], sorter: Sorter
+) -> list[tuple[Bug, int]]:
+    """Leaves out an unsorted entry if only muted bugs explain those of the failures that it has."""
+    muted = {bug.bug for bug, _ in bugs if bug.muted}
+    excused = {bug.bug for bug, times in bugs if bug.state == "unsorted" and times and muted}
+    for job in failures:
+        if (entry := sorter.bug_of(job)) in excused and not sorter.possible_bugs_of(job) <= muted:
+            excused.remove(entry)
+    return [(bug, times) for bug, times in bugs if bug.bug not in excused]
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:

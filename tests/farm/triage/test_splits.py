@@ -166,6 +166,20 @@ def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
     assert not is_clean(project.night(V1))
 
 
+@pytest.mark.parametrize("muted", [1, 2])
+def test_a_duplicate_that_two_bugs_explain_fails_no_night_once_both_are_muted(
+    project: Project, muted: int
+) -> None:
+    one, other, duplicate = (project.fail(V1, "a1", it) for it in (False, False, True))
+    project.client.split(one, [other])
+    for job in (one, other)[:muted]:
+        project.client.edit(job, BugEdit(muted="it can wait"))
+    night = project.start(V1, project.recheck(V1))
+    project.save(replace(project.client.status(duplicate), job="tonight", part_of=night))
+    entry = project.bug("tonight")
+    assert entry.state == "unsorted" and (entry.bug in project.end(night).alarms) == (muted < 2)
+
+
 def test_a_mute_covers_the_triggers_that_its_bug_had_when_it_was_last_muted(
     project: Project,
 ) -> None:

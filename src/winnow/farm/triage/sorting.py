@@ -206,6 +206,13 @@ class Sorter:
             return bug in (member.group, *map(self.bug_of, explaining))
         return self.bug_of(job) == bug
 
+    def possible_bugs_of(self, job: str) -> set[str | None]:
+        """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
+        member = self._members[job]
+        jobs = self._explanations.of(member.look_alikes, member.traits)
+        is_unsorted = member.failure.state == "duplicate" and self._pile_of[job] == member.group
+        return {*map(self.bug_of, jobs if is_unsorted and len(jobs) > 1 else [job])}
+
     def runs_since(self, since_unix_s: float) -> int:
         """Counts the failing runs of that time. One that has had several searches counts once."""
         runs = (it for it in self._members.values() if it.failure.count)
