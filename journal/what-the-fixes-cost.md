@@ -9,4 +9,6 @@
 | Seconds of CPU in replays | 570, 580, 520 | 630, 653, 677 |
 | Exact results, of 8 | 7, 7, 7 | 8, 8, 7 |
 
-The waits are alike, and the replays take about a sixth more CPU. Two searches changed much: `stale-retirement` went from 74 replays to between 186 and 245, and `spent-guards` from 130 to between 64 and 90. Whether that is the search or the other recording was not looked into.
+The waits are alike, and the replays take about a sixth more CPU. Two searches changed much: `stale-retirement` went from 74 replays to between 186 and 245, and `spent-guards` from 130 to between 64 and 90.
+
+The search is not the cause for `stale-retirement`, as far as one recording shows. On the same trace, 8c64a323 and 3cb07e16 took 58 and 59 replays with two slots, and 55 and 60 with three slots that grew to twenty. Recordings of one seed differ, in their number of inputs and in how many guesses miss: four more took 52 to 76 replays. The dear recording was not kept, and none as dear came again, so what it had is not known.

@@ -8,7 +8,10 @@ from msgspec.structs import replace
 from tests.minimize.toy import cuts, make_target, winnow
 from tests.testbed.processes.test_crash import crash
 from winnow.minimize.certificate import CertificateError, check_recorded_crash, verified
+from winnow.replay.crash_remarks import CrashRemarks
+from winnow.trace.crashes import names_in
 from winnow.trace.file import read_trace
+from winnow.trace.sameness import same_violation
 
 REMARKS_AND_LIVES = """
     def react(switch):
@@ -67,3 +70,10 @@ def test_verify_refuses_a_stored_result_whose_replays_lack_a_recorded_line(tmp_p
     checked = replace(checked, certificate=replace(checked.certificate, original=original))
     with pytest.raises(CertificateError, match="last lines are not the recorded ones"):
         check_recorded_crash(checked)
+
+
+def test_a_remark_is_known_though_its_id_happens_to_have_no_digit() -> None:
+    recorded, seen = (crash(f"[{it}] a port has changed\nno route") for it in ("qhzk", "mb3r"))
+    remarks = CrashRemarks(recorded, (0,), lambda _: names_in(["[v7lp] a port has changed"]))
+    remarks.try_out(())
+    assert same_violation(recorded, remarks.marked(seen))

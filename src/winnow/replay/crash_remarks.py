@@ -8,17 +8,19 @@ The first two rows read alike in both columns. The third shows that the left rep
 crash. Nothing shows that of the right one, which therefore stays a miss.
 """
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 
 from winnow.replay.attempt import Subsequence
 from winnow.trace.crash_names import with_remarks
-from winnow.trace.crashes import digest_of, unshared_lines
+from winnow.trace.crashes import digest_of, masked, unshared_lines
 from winnow.trace.violation import LastWords, Violation
 
 _MOST_TRIES = 3  # of the same inputs, since a remark may come only by chance
+_LEAST_WORDS_BESIDE_AN_ID = 3
 
-# Makes a run, and gives a hash of each line that the controller said, or none unless it lived on.
+# Makes a run, and names each line that the controller said, or none unless it lived on.
 LiveThrough = Callable[[Subsequence], set[str]]
 
 
@@ -33,15 +35,22 @@ class CrashRemarks:
         # A result must know the recording's routine lines too, as its short log may lack them.
         routine = set(words.said.split()).difference(map(digest_of, words.new_lines))
         self._known = routine.union((words.remarks or "").split())
-        self._survived: set[str] = set()
+        self._survived = {line for line in words.new_lines if digest_of(line) in self._known}
         self._tries = Counter({inputs: _MOST_TRIES})
 
     def marked(self, seen: Violation, at_best: bool = False) -> Violation:
         """Notes the known remarks in a crash. `at_best`, all that it does not share are such."""
         plain = with_remarks(seen, self._known).witnesses[0]
-        unshared = set(map(digest_of, unshared_lines(self._recorded.witnesses[0], plain)))
-        remarks = unshared if at_best else unshared & self._survived
-        return with_remarks(seen, self._known | remarks)
+        unshared = unshared_lines(self._recorded.witnesses[0], plain)
+        remarks = (line for line in unshared if at_best or self._is_survived(line))
+        return with_remarks(seen, self._known.union(map(digest_of, remarks)))
+
+    def _is_survived(self, line: str) -> bool:
+        """An id is masked only if it happens to have a digit, so any one word may be a mask."""
+        words = list(re.finditer(r"[\w./-]+", line))
+        ids = words if len(words) > _LEAST_WORDS_BESIDE_AN_ID else []
+        forms = (masked(f"{line[: it.start()]}0{line[it.end() :]}") for it in ids)
+        return not self._survived.isdisjoint([line, *forms])
 
     def untried(self, seen: Violation, kept: Subsequence | None) -> Iterator[tuple[int, ...]]:
         """The inputs of the runs that may say the unshared lines, and lack the crash's trigger."""

@@ -171,7 +171,7 @@ class Replayer:
         is_traced: bool = False,
         survived: set[str] | None = None,
     ) -> Attempt:
-        """Adds to `survived` a hash of each line after which the controller has lived on."""
+        """Adds to `survived` the name of each line after which the controller has lived on."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
         asked, plan = subsequence, self._plan_for(subsequence)
         # A whole replay watches for all of `grace`, in case a build only delays the violation.

@@ -16,7 +16,7 @@ from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
-from winnow.trace.crashes import digests_in, read_crash
+from winnow.trace.crashes import names_in, read_crash
 from winnow.trace.events import Caught, Input, Record
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
@@ -187,12 +187,12 @@ class ReplayPlayer(Player):
         return any(read_crash(log, kind).last_words.names == words.names for log in logs)
 
     def lived_through(self) -> set[str]:
-        """Hashes the lines said so far, if the controller then stays up for all of `grace`."""
+        """Names the lines said so far, if the controller then stays up for all of `grace`."""
         testbed = self._testbed
         running = (it.process for it in testbed.supervisor.members if it.is_running)
         logs = [list(each.log) for each in running if each]
         testbed.run_until(lambda: False, testbed.target.check.grace_s + _LONGEST_EXIT_S)
-        return set() if self._run.violation or self._passed else set().union(*map(digests_in, logs))
+        return set() if self._run.violation or self._passed else set().union(*map(names_in, logs))
 
     def _note_delivery(self) -> None:
         if not self._run.is_over:

@@ -40,7 +40,7 @@ from os.path import commonprefix
 from msgspec.structs import astuple, replace
 
 from winnow.trace.events import Summary
-from winnow.trace.violation import LastWords, Violation, Witness, Words
+from winnow.trace.violation import BEFORE_DETAIL, LastWords, Violation, Witness, Words
 
 TAIL_LINES = 40  # how much of each process's log a trace's summary has
 SHORTENED_LINE = 4096  # and how much of each line
@@ -102,6 +102,7 @@ _VALUE = re.compile(
 _COLOUR = re.compile(r"\x1b\[[\d;]*m")
 # As in "CRITICAL:of13:lease", but not in an address. The digit would mask the word too.
 _COLON_BEFORE_A_WORD = re.compile(r":(?=[A-Fa-f]*[G-Zg-z])")
+_BARE_FIELD = re.compile(r"""(?<!\S)[\w.]+=[^\s"']*(?!\S)""")  # a value, like a quoted word
 _ASSIGNED_SENTENCE = re.compile(r'(?<= = )"([^"]* [^"]*)"$')
 _APOSTROPHE = re.compile(r"(?<=[A-Za-z0-9])'(?=(?:s|t|d|m|re|ve|ll)\b(?!'))")  # it opens no quote
 _LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
@@ -117,12 +118,23 @@ def masked(text: str) -> str:
 
 def name_of_line(line: str) -> str:
     """Masks one line of a log, but keeps the message and any stack of a structured one."""
-    line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", _COLOUR.sub("", line))
+    line = _APOSTROPHE.sub("\N{RIGHT SINGLE QUOTATION MARK}", line)
     message, quoted = _unfolded(line)
-    outside_quotes = masked(_COLON_BEFORE_A_WORD.sub(": ", line.replace('\\"', "")))
+    outside_quotes = masked(line.replace('\\"', ""))
     parts = outside_quotes, masked(message), *(each.name for each in quoted)
     name = ": ".join(each[:_LONGEST_LINE] for each in parts if _unmasked(each))
     return " ".join(name.split()) or "#"  # a number may be padded to a fixed width
+
+
+def detailed_name_of(line: str) -> str:
+    """The name of a line, and then all of its words if that leaves any out."""
+    name, fuller = name_of_line(line), _fuller_name_of(line)
+    has_more = set(re.findall(r"\w+", fuller)).difference(re.findall(r"\w+", name))
+    return f"{name}{BEFORE_DETAIL}{fuller}" if has_more else name
+
+
+def _fuller_name_of(line: str) -> str:
+    return name_of_line(_COLON_BEFORE_A_WORD.sub(": ", _COLOUR.sub("", line)))
 
 
 def frame_in(line: str) -> tuple[str, bool] | None:
@@ -160,7 +172,8 @@ class _LogEntry:
     def detail(self) -> str:
         """All of its words, if its name leaves any out. Stored names must stay as they are."""
         further = (_ASSIGNED_SENTENCE.sub(r"\1", each) for each in self.further_lines)
-        text = " ".join([self.caller, *map(name_of_line, (self.line, *further))])
+        lines = _BARE_FIELD.sub("", self.line), *further
+        text = " ".join([self.caller, *map(_fuller_name_of, lines)])
         words = dict.fromkeys(re.findall(r"\w+", text[: 2 * _LONGEST_ERROR]))
         is_whole = max(map(len, (self.line, *self.further_lines))) < _LONGEST_LINE
         return " ".join(words) if is_whole and words.keys() - re.findall(r"\w+", self.name) else ""
@@ -184,22 +197,28 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
 
 
 def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> LastWords:
-    """Adds a new line for each of the last entries whose name leaves some of its words out."""
+    """Adds a new line for each of the last entries whose name leaves some of its words out. It
+    also adds those that were said only once, since an input may have come during the shutdown.
+    """
     entries = _entries_of(log)[: -_MOST_LINES_REMEMBERED - 1 : -1] if words.said else []
     details = {each.at: detail for each in entries if (detail := each.detail)}
-    if not details:
-        return words
+    times_said = Counter(each.name for each in entries)
     stale = {detail for at, detail in details.items() if at < stale_lines}
     new_lines = list(words.new_lines)
     for entry in entries[:_ENTRIES_SEARCHED]:
         is_telling = entry is entries[0] or not _LOW_LEVEL.search(entry.line)
         if is_telling and entry.at in details and details[entry.at] not in stale:
             new_lines.append(details[entry.at])
+        if is_telling and entry.at < stale_lines and times_said[entry.name] == 1:
+            new_lines += filter(None, (entry.name, entry.detail))
         if entry.function and not entry.is_wrapper:
             break
+    if not details and len(new_lines) == len(words.new_lines):
+        return words
     remembered = [*dict.fromkeys(details.values())][:_LEAST_LINES_REMEMBERED]
     said = " ".join([words.said, *map(digest_of, remembered)])
-    detailed = replace(words, new_lines=tuple(dict.fromkeys(new_lines)), said=said)
+    loose = words.loose_lines if words.new_lines else tuple(new_lines[:1])
+    detailed = replace(words, new_lines=(*dict.fromkeys(new_lines),), loose_lines=loose, said=said)
     return detailed if words.folded else _with_folded(detailed, words)
 
 
@@ -207,10 +226,10 @@ def detail_of_first_stack(log: Sequence[str]) -> str:
     return next((each.detail for each in _entries_of(log) if each.function), "")
 
 
-def digests_in(log: Sequence[str]) -> set[str]:
-    """A short hash of each line, by every way of reading it."""
+def names_in(log: Sequence[str]) -> set[str]:
+    """The name of each line, by every way of reading it."""
     names = {name for each in _entries_of(log) for name in (each.name, each.detail)}
-    return set(map(digest_of, names.union(each.name for each in _entries_of(log, unfolds=False))))
+    return names.union(each.name for each in _entries_of(log, unfolds=False))
 
 
 def _with_folded(words: LastWords, folded: LastWords) -> LastWords:

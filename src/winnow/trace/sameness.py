@@ -24,7 +24,7 @@ from enum import IntEnum
 from msgspec.structs import replace
 
 from winnow.trace.crash_names import differ_only_in_noise, is_one_crash, noise_in_words
-from winnow.trace.violation import NAMED_BY_WORDS, Violation, Witness
+from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
 _MISROUTED = frozenset(("empty-port", "dead-port", "wrong-host", "ingress-port"))
@@ -157,7 +157,8 @@ def _has_the_same_words(recorded: Witness, seen: Witness) -> bool:
     if recorded.coarse_place is None or seen.coarse_place is None:
         names = [each.coarse_place or each.place for each in (recorded, seen)]
     elif set(recorded.patterns) <= set(seen.patterns):  # a later build's target may add some
-        names = [recorded.place, seen.place]
+        is_detailed = BEFORE_DETAIL in recorded.place
+        names = [recorded.place, seen.place if is_detailed else seen.place.split(BEFORE_DETAIL)[0]]
     else:
         return False
     less, more = sorted(names, key=len)

@@ -8,6 +8,8 @@ from winnow.trace.targets.target import AT_ONCE, HITLESS
 
 # The kinds of witness whose place is made of the controller's own words, which may be random.
 NAMED_BY_WORDS = frozenset(("uncaught", "forbidden-line", "disagree", "clash"))
+# In such a place, this comes before the words that its name leaves out. Stored ones may lack those.
+BEFORE_DETAIL = ": in full, "
 
 
 class Hop(Struct, frozen=True, array_like=True):

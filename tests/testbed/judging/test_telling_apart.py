@@ -16,6 +16,7 @@ from tests.testbed.processes.test_crash import (
 )
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
+from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.crash_names import templates_between, with_noise
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -229,3 +230,20 @@ def test_a_death_is_known_by_its_caller_and_by_the_further_lines_of_its_message(
 def test_the_folder_in_a_quoted_stack_makes_no_other_crash() -> None:
     logs = (python("f", "KeyError").replace("a.py", f"/{it}/a.py") for it in ("qhzk", "mb3r"))
     assert are_one(*(crash(as_json(message="died", exc_info=log)) for log in logs))
+
+
+def test_a_bare_field_beside_the_message_makes_no_other_crash() -> None:
+    assert are_one(*(crash(f'level=fatal msg="no route" worker={it}') for it in ("alpha", "beta")))
+
+
+def test_a_stored_name_that_lacks_the_further_words_still_comes_back() -> None:
+    seen = judged("ERROR:of13:lease is corrupt\n", "ERROR")
+    assert seen
+    stored = replace(seen.witnesses[0], place="# is corrupt")
+    assert are_one(replace(seen, witnesses=(stored,)), seen)
+    assert not are_one(seen, judged("ERROR:of13:journal is corrupt\n", "ERROR"))
+
+
+def test_a_complaint_counts_though_an_input_came_during_the_shutdown() -> None:
+    recorded = crash_violation(0, 1, ["no route", "goodbye"], stale_lines=1)
+    assert are_one(recorded, crash("no route\ngoodbye")) and not are_one(recorded, crash("goodbye"))

@@ -9,7 +9,13 @@ from msgspec.structs import astuple, replace
 
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.crash_names import with_remarks
-from winnow.trace.crashes import TAIL_LINES, digests_in, with_crash_read_anew, without_last_words
+from winnow.trace.crashes import (
+    TAIL_LINES,
+    digest_of,
+    names_in,
+    with_crash_read_anew,
+    without_last_words,
+)
 from winnow.trace.events import Summary
 from winnow.trace.sameness import same_violation
 from winnow.trace.violation import LastWords, Violation, Witness
@@ -112,7 +118,7 @@ REMARKS = (
 
 def is_same_but_for_remarks(recorded: Violation, seen: Violation) -> bool:
     """Compares two crashes of a controller that has been seen to live through those lines."""
-    return same_violation(recorded, with_remarks(seen, digests_in(REMARKS)))
+    return same_violation(recorded, with_remarks(seen, map(digest_of, names_in(REMARKS))))
 
 
 @pytest.mark.parametrize(
@@ -160,6 +166,7 @@ def test_one_crash_is_known_in_other_words(one: str, other: str) -> None:
 def test_only_words_from_before_the_latest_inputs_may_fail_to_come_back() -> None:
     log = ["FATAL: no route"]
     silent, stale = crash(""), crash_violation(0, 1, log, stale_lines=1)
+    silent = with_remarks(silent, map(digest_of, log))
     assert same_violation(stale, silent) and same_violation(stale, crash(*log))
     assert not same_violation(crash(*log), silent)
     assert not same_violation(stale, crash("FATAL: no leader"))

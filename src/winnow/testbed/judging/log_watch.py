@@ -8,7 +8,7 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
 from winnow.testbed.processes.log_files import CutLine, LinePattern
 from winnow.testbed.processes.output import without_colours
-from winnow.trace.crashes import SHORTENED_LINE, masked, name_of_line
+from winnow.trace.crashes import SHORTENED_LINE, detailed_name_of, masked
 from winnow.trace.targets.target import NEVER, Target
 from winnow.trace.violation import Violation, Witness
 
@@ -100,7 +100,7 @@ class LogWatch:
             who, prefix = f"process {sighting.process.name} of {who}", f"{sighting.process.name}: "
         if sighting.invariant == NEVER:
             line = sighting.lines[0].strip()[:SHORTENED_LINE]
-            kind, place = "forbidden-line", name_of_line(line)
+            kind, place = "forbidden-line", detailed_name_of(line)
             coarse = masked(line)[:_LONGEST_QUOTE]
             text = f"{who} logged a line that `never` forbids: {line[:_LONGEST_QUOTE]}"
         else:

@@ -11,6 +11,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from winnow.trace.crashes import detail_of_first_stack, frame_in, masked
+from winnow.trace.violation import BEFORE_DETAIL
 
 _DEATHS = (
     r'Exception in thread \\?"[^"]{0,200}" ',  # the JVM
@@ -131,7 +132,9 @@ def read_uncaught(log: Sequence[str]) -> Uncaught:
         first = _of_python(lines, is_alone)
         own_lines = [*takewhile(lambda line: not _DEATH.search(line), lines)]
         detail = detail_of_first_stack(own_lines) if is_alone else ""
-        return _as_one(_python_chain(own_lines) or [first], first, detail and f": {detail}")
+        return _as_one(
+            _python_chain(own_lines) or [first], first, detail and BEFORE_DETAIL + detail
+        )
     first = _of_another_runtime(lines, log[0])
     stack = takewhile(lambda line: line[0].isspace() or line.startswith(_CAUSED_BY), lines[1:])
     causes = (at for at, line in enumerate(stack, 1) if line.startswith(_CAUSED_BY))
