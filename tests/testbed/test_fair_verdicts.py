@@ -560,3 +560,16 @@ def test_a_restart_excuses_a_targets_own_invariant_only_on_the_restarted_replica
     restart = ({"do": f"controller-{do}", "replica": 0} for do in ("crash", "start"))
     said = verdict_of(run(tmp_path, target, *restart, harm))
     assert said == verdict if late else verdict in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each replica has its own session")
+def test_winnow_has_no_smaller_share_of_a_core_than_its_replica(tmp_path: Path) -> None:
+    """Linux shares a core out by session, and thins a session's share by its work elsewhere."""
+    source = (toy := target_file(tmp_path / "toy")) / "router.py"
+    notes = f"import os; open('{tmp_path}/session', 'w').write(str(os.getsid(0)))"
+    source.write_text(f"{notes}\n{source.read_text()}")
+    (tmp_path / "inputs").write_text(json.dumps(SETTLE))
+    command = [Path(sys.executable).with_name("winnow"), "record", toy, "-t", "ring:4"]
+    with subprocess.Popen([*map(str, command), "-s", "inputs"], cwd=tmp_path) as winnow:
+        os.waitid(os.P_PID, winnow.pid, os.WEXITED | os.WNOWAIT)
+        assert os.getsid(winnow.pid) in (winnow.pid, int((tmp_path / "session").read_text()))
