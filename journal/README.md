@@ -811,6 +811,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [A violation that counts at once skipped Winnow's doubts](bugs/a-logged-violation-skipped-the-doubts.md)
 - [The correct Plover failed after a pause](bugs/plover-dated-a-move-by-when-it-read-it.md)
 - [A router that did not forward passed](bugs/a-router-that-did-not-forward-passed.md)
 - [A replica's last call to itself voided its crash](bugs/a-last-call-to-itself-voided-a-crash.md)

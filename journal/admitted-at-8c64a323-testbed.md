@@ -14,10 +14,10 @@
 | A restarted replica that is still loading is blamed | Fixed: no verdict | [Entry](bugs/a-loading-replica-was-blamed.md) |
 | A violation counts after a guess at a connection's end | Fixed: no verdict for the rest of the run, since a process may have stored what followed from the guess | [Entry](bugs/a-guess-at-a-dead-connection-was-blamed.md) |
 | A controller with no `needs` is blamed while its store is down | Fixed for lasting violations of built-in invariants: no verdict | [Entry](bugs/a-lost-store-was-blamed-on-its-controller.md) |
-| The default faults failed Plover and an OVSDB cluster, and shipped targets switch faults off | Plover and Heron were wrong, are fixed, and take `clock-jump` again. OVSDB's loss of its leader after `disk-full` is still not minimized, for lack of time, and OVN keeps that fault off | [Entry](faults-of-real-switches-and-machines.md) |
+| The default faults failed Plover and an OVSDB cluster, and shipped targets switch faults off | Plover and Heron were wrong, are fixed, and take `clock-jump` again. OVSDB and Faucet are shown to be at fault themselves, so their targets keep those faults off | [Entry](faults-that-real-programs-do-not-survive.md) |
 | Skipped time shows in a few places unnoticed | Fixed for overruns, sockets' timeouts and `/proc`. Open for questions to outside programs, and for files' ages before Linux 6.13 | [Entry](bugs/a-timers-overruns-were-lost.md) |
 | The first call to a late port is refused. No IPv6, multicast or abstract socket passes. A router's connection is reset after a flap | The first two give no verdict, by name. The third is unchanged, and is what `link-down` is documented to do | [First](bugs/a-refused-first-call-was-blamed.md), [second](bugs/uncarried-traffic-was-blamed.md) |
-| The correct Gannet and Heron each failed once unexplained | Gannet's trace shows ZooKeeper's own back-off, and a leader 61 s after the last input with a `grace` of 60 s. Heron's trace was not kept | [Entry](skipping-idle-time.md) |
+| The correct Gannet and Heron each failed once unexplained | Gannet's trace shows ZooKeeper's back-off, which could grow to all of `grace`. It now ends at 15 s. That failure never came back, so the change has no test. Heron's trace was not kept | [Entry](skipping-idle-time.md) |
 | 64 machines with fixed ports run out of descriptors | Their sockets still grow with the square of the machines. The run is lost, and says why | `test_too_few_descriptors_lose_the_run_and_say_so` |
 
 ## Promises that had been weakened
@@ -35,7 +35,7 @@
 |---|---|
 | A short deadlock beside a paused peer, and two cases of a loading replica | Back as `test_a_short_deadlock_looks_like_a_wait_for_a_paused_peer` and `test_no_invariant_is_held_against_a_replica_that_greets_before_it_loads`. The third asked for a pass, which would pass its faulty look-alike too. `test_a_replica_that_is_still_loading_looks_like_one_that_is_late_to_claim_its_switches` asks for no verdict |
 | The ends of connections with much unread | They ask for no verdict, and no longer for a warning. What TCP would do [cannot be known](../docs/limits.md#the-end-of-a-connection-that-has-much-unread) |
-| The search of OVN's crash got 1,800 s | Not restored: the suite gives it two cores, so it keeps 1,800 s. It has [a limit on its replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) instead |
+| The search of OVN's crash got 1,800 s | Not restored. It took 695 s on two cores, so 600 s would fail a search that is right. It has [a limit of 250 replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) instead |
 
 ## Runs on fresh seeds
 

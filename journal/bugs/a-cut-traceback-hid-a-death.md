@@ -6,6 +6,8 @@
 
 **Cause.** The limit cuts off the runtime's own frame, which is what tells a death from an error that was caught and logged.
 
-**Fix.** Python's words for a death take the verdict if no traceback bears them out. They do not if the target's own files have those words and never name that limit.
+**Fix.** Python's words for a death take the verdict, unless the source of the traceback's first frame catches its error.
+
+**What failed.** A first fix searched the target's files for those words. An independent attempt to break that fix fooled it with a comment, and with code in a bundle.
 
 **Test.** `test_a_death_whose_traceback_is_cut_does_not_pass`, `test_a_controller_that_prints_pythons_words_for_a_death_itself_passes`.

@@ -10,4 +10,6 @@
 
 **Cost.** Each `connect` is stopped once more. Calls to an abstract socket cannot be seen if it takes datagrams, or in an untraced run. Such a socket beside another process of its machine then takes the verdict of any failure.
 
+**What failed.** An independent attempt to break that fix had all replicas exit together, so that none was listening any more. Their sockets are now also noted once they are ready. It also lost true verdicts to a joined group, to sockets that only send, and to a process's call to its own abstract name. None of those counts now.
+
 **Test.** `test_a_process_is_not_blamed_for_traffic_that_winnow_does_not_carry`, `test_a_socket_that_nobody_tries_to_reach_excuses_no_crash`.

@@ -405,10 +405,11 @@ def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
 
 
+@pytest.mark.parametrize("move", ["mv $OWN/word taken", "mv $(mktemp -p /dev/shm) job; rm job"])
 def test_a_failure_counts_in_an_untraced_run_after_a_copy_has_made_up_for_a_rename(
-    project: Path,
+    project: Path, move: str
 ) -> None:
-    target = _target(project, "mv $OWN/word taken; export MODE=crash")
+    target = _target(project, f"{move}; export MODE=crash")
     assert run(project.parent, target, LINK_DOWN, options=Options(real_time=True)).summary.violation
 
 

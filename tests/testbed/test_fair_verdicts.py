@@ -392,8 +392,13 @@ def test_a_death_whose_traceback_is_cut_does_not_pass(
 
 
 def test_a_controller_that_prints_pythons_words_for_a_death_itself_passes(tmp_path: Path) -> None:
-    says = "print('Exception in thread poll:')"
-    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {says}")
+    handles = """import traceback
+try: [].pop()
+except LookupError: print("Exception in thread poll:"); traceback.print_exc()
+"""
+    (tmp_path / "library.py").write_text(handles)
+    uses = f"sys.path.append('{tmp_path}'); import library"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {uses}")
     assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "clean"
 
 
@@ -437,10 +442,19 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
     [
         ("[].pop()", "the main thread of replica 0 may have died"),
         ("try: [].pop()\n    except KeyboardInterrupt: pass", "may have died"),
+        ("try: [].pop()\n    except OSError: pass", "may have died"),
+        ("try: [].pop()\n    except Exception: raise", "may have died"),
         ("try: [].pop()\n    except IndexError: traceback.print_exc()", "clean"),
-        ("os.system(f'{sys.executable} -c 1/0')", "clean"),
+        ("os.system(f'echo 1/0 > hook.py; {sys.executable} hook.py')", "clean"),
     ],
-    ids=["dies", "dies in a try", "catches", "runs a script that dies"],
+    ids=[
+        "dies",
+        "dies in a try",
+        "catches others",
+        "raises again",
+        "catches",
+        "runs a script that dies",
+    ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(
     tmp_path: Path, ending: str, verdict: str
@@ -450,6 +464,7 @@ def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_
     )
     target = patched(router(), "asyncio.run(main())", f"{serves}; time.sleep(1)\n    {ending}")
     target = patched(target, "asyncio.get_running_loop().add_signal_handler", "")
+    target = replace(target, command=(*target.command, "hook.py"))
     assert verdict in verdict_of(run(tmp_path, target, LINK_DOWN))
 
 
@@ -525,6 +540,39 @@ def test_a_socket_that_nobody_tries_to_reach_excuses_no_crash(tmp_path: Path, na
     trace = run(tmp_path, _calling_a_helper(_UNCARRIED[name][0], "True", after_s=0), LINK_DOWN)
     assert verdict_of(trace) == "crash"
     assert Replayer(trace).attempt(real_time=True).cause is not Reason.UNCONFIRMED
+
+
+@pytest.mark.parametrize("harm", ["os._exit(1)", "print('Task exception was never retrieved')"])
+def test_replicas_that_all_fail_for_lack_of_ipv6_are_not_blamed(tmp_path: Path, harm: str) -> None:
+    listens = "me = int(os.environ['ME'])"
+    listens += "; door = socket.create_server(('::1', 7000 + me), family=socket.AF_INET6)"
+    calls = f"socket.socket(socket.AF_INET6).connect_ex(('::1', 7001 - me)); door.close(); {harm}"
+    target = patched(
+        patched(router(), "HABITS = ", f"{listens}; HABITS = "), AT_NEWS_OF_A_PORT, calls
+    )
+    with pytest.raises(ControllerError, match="by IPv6"):
+        run(tmp_path, replace(target, replicas=2, env={"ME": "{replica}"}), LINK_DOWN)
+
+
+@pytest.mark.parametrize(
+    ("listens", "calls"),
+    [
+        (
+            f"{_UDP}; door.bind(('', 7000))",
+            f"not {_UDP}.setsockopt(0, 35, bytes([239, 1, 2, 3] + [0] * 4))",
+        ),
+        (f"{_UDP6}; door.sendto(b'x', ('::1', 8125))", f"{_UDP6}.sendto(b'x', ('::1', 8125))"),
+        ("; door = ".join(reversed(_UNCARRIED["abstract socket @door"])), "True"),
+    ],
+    ids=["a group is joined", "both send metrics", "a call to its own name"],
+)
+def test_traffic_that_is_meant_for_no_other_process_excuses_no_crash(
+    tmp_path: Path, listens: str, calls: str
+) -> None:
+    assert (
+        verdict_of(run(tmp_path, _calling_a_helper(listens, calls, after_s=0), LINK_DOWN))
+        == "crash"
+    )
 
 
 def test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict(

@@ -25,7 +25,7 @@ from winnow.testbed.errors import ControllerError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.judging.log_watch import LogWatch
-from winnow.testbed.judging.main_threads import MainThreadWatch
+from winnow.testbed.judging.tracebacks import TracebackWatch
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
@@ -90,7 +90,7 @@ class Deployment:
         self.log_watch, self._watch_of_the_unsure = LogWatch(target), LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self.command: Process | None = None  # the one that the loop is waiting for
-        self.main_threads = MainThreadWatch()
+        self.tracebacks = TracebackWatch()
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check)
         self._build_machines(workspace)
@@ -207,7 +207,7 @@ class Deployment:
         self.recording.add_output(self.exchange.now_us, process.machine, text)
         self.log_watch.saw(process, line)
         if "exception" in self.target.check.invariants:
-            self.main_threads.saw(self.machines[process.machine].members[process.name], line)
+            self.tracebacks.saw(self.machines[process.machine].members[process.name], line)
         if self.log_watch.may_have_missed(line):
             self.why_blind = (
                 f"replica {process.machine} logged a line that is too long to be searched for the "
@@ -264,6 +264,7 @@ class Deployment:
         if self.full_disks.excuses_exit(member, self.now_s):
             self._cut_connections(member)
             self.log_watch.excuse(member.id)
+            self.tracebacks.forget(member)
             return
         failure = f"{member} {process.ending_and_last_line}"
         is_first = not (self.crash or self.proxy.is_starting_up)
@@ -295,7 +296,8 @@ class Deployment:
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
-        of_files = self.full_disks.doubt or self.workspace.folders.doubt
+        is_mixed = len({each.build is self.target for each in self.supervisor.members}) > 1
+        of_files = self.full_disks.doubt or self.workspace.folders.doubt(is_mixed)
         if why := self.proxy.why_to_blame() or self.network.why_unfaithful or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 

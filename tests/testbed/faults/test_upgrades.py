@@ -169,6 +169,18 @@ def test_the_old_build_is_not_blamed_for_a_file_that_a_command_gave_only_the_new
     assert verdict_of(run(tmp_path, upgraded_from(new, new), both, UPGRADE)) == "clean"
 
 
+def test_an_upgrade_passes_with_settings_that_are_written_as_a_script(tmp_path: Path) -> None:
+    target = _both_builds("", prepare=("touch", "{state_dir}/settings.py"))
+    assert verdict_of(run(tmp_path, target, UPGRADE)) == "clean"
+
+
+def test_no_build_is_blamed_once_a_rename_has_given_each_its_own_file(tmp_path: Path) -> None:
+    target = _both_builds("Path(sys.argv[1]).touch(); os.replace(sys.argv[1], 'epoch')", replicas=2)
+    kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
+    with pytest.raises(ControllerError, match='has written "epoch"'):
+        run(tmp_path, target, UPGRADE, SETTLE, kill)
+
+
 def test_the_fuzzer_owes_an_upgrade_of_every_process() -> None:
     processes = ProcessSpec("controller", router().command), ProcessSpec("store", ("sleep", "999"))
     chassis = ProcessSpec("agent", ("sleep", "999"), on="chassis")

@@ -234,6 +234,7 @@ class PrivateWiring(ProcessWiring):
     def note_ready(self, process: ProcessId) -> None:
         if process in self._alive:
             self._find_undeclared(process)
+            self._uncarried.look_at(process)
 
     def _find_undeclared(self, owner: ProcessId) -> None:
         """Gives doors to the ports that this process has opened, and takes away the others'."""

@@ -7,14 +7,16 @@ such traffic, and another is waiting for that kind.
 
 import re
 import socket
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.doors import attach_filter
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.ports import counters_in
+from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, counters_in
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.isolation.stacks import PrivateStack
 
@@ -31,7 +33,18 @@ _REFUSALS = (
 )
 # A row of /proc/net/unix. The kernel itself gives names of five hexadecimal digits to clients.
 _ABSTRACT_SOCKET = re.compile(r"(?P<kind>000\d) 0\d +\d+ (?P<name>@(?![0-9a-f]{5}$).*)", re.M)
+_TABLES_OF_COUNTERS = "snmp", "netstat", "snmp6"
 _READS_AT_ONCE = 256
+
+
+@dataclass
+class _Awaited:
+    """What a process has been seen to wait for. It may have died since, of the same failure."""
+
+    ipv6_ports: set[int] = field(default_factory=set)  # of TCP
+    has_udp: bool = False
+    has_udp_by_ipv6: bool = False
+    abstract_sockets: dict[str, int] = field(default_factory=dict)  # each name with its type
 
 
 class UncarriedTraffic:
@@ -40,6 +53,7 @@ class UncarriedTraffic:
     ) -> None:
         self._poller, self._clock, self._udp_ports_of = poller, clock, udp_ports_of
         self._stacks: dict[ProcessId, PrivateStack] = {}
+        self._awaited: defaultdict[ProcessId, _Awaited] = defaultdict(_Awaited)
         self._sockets: list[socket.socket] = []
         # Each caller with a port that IPv6 has refused it, and the ports that IPv4 has given it.
         self._refused: set[tuple[ProcessId, int]] = set()
@@ -57,41 +71,48 @@ class UncarriedTraffic:
             for _ in range(_READS_AT_ONCE):
                 self._refused.add((caller, int.from_bytes(heard.recv(_PORT_BYTES))))
 
+    def look_at(self, process: ProcessId) -> None:
+        """A UDP socket that only sends cannot be told from a server, except by its port."""
+        stack, awaited = self._stacks[process], self._awaited[process]
+        awaited.ipv6_ports |= stack.waiting_ports(socket.IPPROTO_TCP, socket.AF_INET6)
+        if servers := {
+            it for it in self._udp_ports_of(process) if it not in DEFAULT_EPHEMERAL_PORTS
+        }:
+            awaited.has_udp = True
+            by_ipv6 = stack.waiting_ports(socket.IPPROTO_UDP, socket.AF_INET6)
+            awaited.has_udp_by_ipv6 |= bool(servers & by_ipv6)
+        for found in _ABSTRACT_SOCKET.finditer(stack.table("unix")):
+            awaited.abstract_sockets[found["name"].rstrip("@")] = int(found["kind"])
+
     def describe(self) -> str:
         """It is empty if nothing can have been missed."""
-        kinds = (self._calls_by_ipv6, self._datagrams, self._abstract_calls)
-        for what in (each for kind in kinds if len(self._stacks) > 1 for each in kind()):
+        processes = [*self._stacks] if len(self._stacks) > 1 else []
+        for process in processes:
+            self.look_at(process)
+        for what in (each for process in processes for each in self._missed_from(process)):
             return f"{what}, which Winnow does not carry (do without, or set WINNOW_NETWORK=shared)"
         return ""
 
-    def _others_than(self, process: ProcessId) -> Iterator[tuple[ProcessId, PrivateStack]]:
-        return (each for each in self._stacks.items() if each[0] != process)
-
-    def _calls_by_ipv6(self) -> Iterator[str]:
-        for caller, port in sorted(self._refused - self.reached):
-            for other, stack in self._others_than(caller):
-                if port in stack.waiting_ports(socket.IPPROTO_TCP, socket.AF_INET6):
-                    yield f'"{caller.name}" called port {port} of "{other.name}" by IPv6'
-
-    def _datagrams(self) -> Iterator[str]:
-        for sender, its_stack in self._stacks.items():
-            counters = counters_in("".join(map(its_stack.table, ("netstat", "snmp6"))))
-            has_cast = counters["IpExtOutMcastPkts"] or counters["IpExtOutBcastPkts"]
-            has_used_ipv6 = counters["Udp6OutDatagrams"] or counters["Ip6OutNoRoutes"]
-            for other, stack in self._others_than(sender):
-                if has_cast and self._udp_ports_of(other):
-                    yield f'"{sender.name}" sent multicast or broadcast'
-                if has_used_ipv6 and stack.waiting_ports(socket.IPPROTO_UDP, socket.AF_INET6):
-                    yield f'"{sender.name}" sent UDP by IPv6'
-
-    def _abstract_calls(self) -> Iterator[str]:
-        for owner, stack in self._stacks.items():
-            if any(other.machine == owner.machine for other, _ in self._others_than(owner)):
-                for found in _ABSTRACT_SOCKET.finditer(stack.table("unix")):
-                    takes_datagrams = int(found["kind"]) == socket.SOCK_DGRAM  # which leave no sign
-                    if takes_datagrams or self._clock.may_have_refused_abstract_call():
-                        name = found["name"].rstrip("@")
-                        yield f'"{owner.name}" awaits calls to the abstract socket {name}'
+    def _missed_from(self, sender: ProcessId) -> Iterator[str]:
+        refused = {port for caller, port in self._refused - self.reached if caller == sender}
+        counters = counters_in("".join(map(self._stacks[sender].table, _TABLES_OF_COUNTERS)))
+        # To join a group sends a packet too, but no datagram.
+        casts = counters["IpExtOutMcastPkts"] + counters["IpExtOutBcastPkts"]
+        has_cast = casts and counters["UdpOutDatagrams"]
+        has_used_ipv6 = counters["Udp6OutDatagrams"] or counters["Ip6OutNoRoutes"]
+        for other, awaited in (each for each in self._awaited.items() if each[0] != sender):
+            for port in sorted(refused & awaited.ipv6_ports):
+                yield f'"{sender.name}" called port {port} of "{other.name}" by IPv6'
+            if has_cast and awaited.has_udp:
+                yield f'"{sender.name}" sent multicast or broadcast'
+            if has_used_ipv6 and awaited.has_udp_by_ipv6:
+                yield f'"{sender.name}" sent UDP by IPv6'
+            for name, kind in (
+                awaited.abstract_sockets.items() if other.machine == sender.machine else ()
+            ):
+                # A datagram to such a name leaves no sign.
+                if kind == socket.SOCK_DGRAM or self._clock.may_have_refused_abstract_call():
+                    yield f'"{other.name}" awaits calls to the abstract socket {name}'
 
     def close(self) -> None:
         self._stacks.clear()

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import cached_property
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
@@ -29,29 +28,12 @@ class LogWatch:
         self._forbidden = {pattern: LinePattern(pattern) for pattern in target.check.never or ()}
         self._names_processes = bool(target.processes)
         self._readers: defaultdict[ProcessId, DeathReader] = defaultdict(DeathReader)
-        self._files = target.files
         self.warnings: list[str] = []
         self._sightings: list[_LogSighting] = []  # the first of each invariant and process
 
     @property
     def has_seen_any(self) -> bool:
         return bool(self._sightings)
-
-    @property
-    def doubt(self) -> str:
-        """Says so if a thread may have died, though its traceback does not prove that."""
-        for process, reader in self._readers.items() if self._seeks_exceptions else ():
-            if reader.unproven and not self._says_pythons_words_itself:
-                return (
-                    f'replica {process.machine} logged "{reader.unproven}" with no traceback that '
-                    "shows whether it was caught (unset `sys.tracebacklimit`, or reword that line)"
-                )
-        return ""
-
-    @cached_property
-    def _says_pythons_words_itself(self) -> bool:
-        code = b"".join(each.content for each in self._files)
-        return b"Exception in thread" in code and b"tracebacklimit" not in code
 
     def _sighting_of(self, invariant: str, process: ProcessId) -> _LogSighting | None:
         wanted = invariant, process

@@ -79,6 +79,8 @@ class Referee:
 
     def judge_log(self) -> None:
         if self._deployment.log_watch.has_seen_any:
+            for member in self._deployment.supervisor.members:
+                self._deployment.tracebacks.forget(member)
             self._end_with(self._deployment.log_watch.take_violation())
 
     def judge_last_words(self) -> None:
@@ -91,7 +93,9 @@ class Referee:
 
     def _end_with(self, violation: Violation) -> None:
         deployment = self._deployment
-        deployment.crash = deployment.crash or self._news_in(violation)
+        if not deployment.crash and (news := self._news_in(violation)):
+            deployment.crash = news
+            deployment.require_a_fair_network(f'"{news.invariant}" did not hold')
 
     def _news_in(self, violation: Violation) -> Violation | None:
         news = [it for it in violation.witnesses if (it.kind, it.place) not in self._overlooked]
@@ -180,8 +184,7 @@ class Referee:
             for member in deployment.supervisor.members
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
-        of_threads = deployment.log_watch.doubt or deployment.main_threads.doubt
-        doubt = next(losses, self.outages.doubt or of_threads)
+        doubt = next(losses, self.outages.doubt or deployment.tracebacks.doubt)
         return deployment.why_blind or deployment.judge.why_blind or doubt
 
     def _missing_logs(self) -> list[str]:

@@ -38,10 +38,6 @@ _DEATHS = (
 # But a traceback begins at the frame that caught the exception, and theirs begin in the runtime.
 _COMMON_WORDS = r"Exception in thread .{1,200}:(?:$|\\n|Traceback)|Process .{1,200}:$"
 _WORDS_OF_THREADING = re.compile(r"Exception in thread .{1,200}:")
-# But `sys.tracebacklimit` can cut that frame off. These are the words as Python itself prints them.
-_LIKELY_DEATH = re.compile(
-    r"(?:^Exception in thread .{1,200}|Exception in thread Thread-\d.{0,200}|^Process \w+-[\d:]+):$"
-)
 _DEATH = re.compile("|".join([*_DEATHS, f"(?P<common>{_COMMON_WORDS})"]))
 _STEP_OF_A_TRACEBACK = re.compile(
     r"(?P<top>Traceback \(most recent call last\):)"
@@ -86,7 +82,6 @@ class DeathReader:
         self._lines: list[str] = []  # since words that only a traceback can bear out
         self._last_step: str | None = None
         self._frames = 0  # of the latest traceback
-        self.unproven = ""  # the announcement of a likely death that no traceback has borne out
 
     def feed(self, line: str) -> list[str]:
         """If this line proves a death, it returns all the lines since that was announced."""
@@ -94,8 +89,6 @@ class DeathReader:
         if found and not found["common"]:
             self._lines = []
             return [line]
-        if found and _LIKELY_DEATH.search(line):
-            self.unproven = line[:_LONGEST_ERROR]
         if found and (self._last_step == "frame" or len(self._lines) > _MOST_LINES_BEFORE_A_FRAME):
             self._lines, self._last_step = [], None
         if found or 0 < len(self._lines) < MOST_LINES:
@@ -108,7 +101,6 @@ class DeathReader:
                 self._frames = 0 if is_over else self._frames + int(step["repeats"] or 1)
                 if is_cut or (step["runtime"] and self._last_step == "top"):
                     lines, self._lines, self._last_step = self._lines, [], None
-                    self.unproven = ""
                     return lines
                 if not step["error"]:
                     self._last_step = "top" if step["top"] else "frame"

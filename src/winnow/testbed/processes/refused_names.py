@@ -5,28 +5,36 @@ as a static one, only its own words show the error.
 """
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.builds.view import resolve
+from winnow.builds.view import BuildView, resolve
 
 _CROSS_DEVICE = re.compile(r"[Cc]ross-device link|\bEXDEV\b")
 
 
 class RefusedNames:
-    def __init__(self, runs_folder: Path, place_of: Callable[[str], str]) -> None:
-        self._notes, self._place_of = runs_folder / "refused-names", place_of
+    def __init__(self, runs_folder: Path, view: BuildView) -> None:
+        self._notes, self._view = runs_folder / "refused-names", view
         self._notes.mkdir()
         self.env = {"WINNOW_REFUSED_NAMES": str(self._notes)}
 
     def first(self, output: Iterable[str]) -> str:
-        names = (str(note.readlink()) for note in self._notes.glob("*") if self._stands(note))
+        names = filter(None, map(self._name_in, self._notes.glob("*")))
         return next(names, "") or next(filter(_CROSS_DEVICE.search, output), "")
 
-    def _stands(self, note: Path) -> bool:
-        """It does not once something has taken that name, as when the program has made a copy."""
-        with suppress(OSError):
-            taken = resolve(str(note.readlink()), self._place_of).lstat()
-            return taken.st_ctime_ns < note.lstat().st_ctime_ns
-        return note.is_symlink()
+    def _name_in(self, note: Path) -> str:
+        """It is empty if no overlay had a part in that refusal, or once something has taken the new
+        name, as when the program has made a copy.
+        """
+        with suppress(OSError, ValueError):
+            view, refused_ns = self._view, note.lstat().st_ctime_ns
+            old, new = (resolve(it, view.place_of) for it in str(note.readlink()).split("\n", 1))
+            overlays = [view.place_of(str(each.resolve())) for each in view.covered]
+            is_taken = new.exists() and new.stat().st_ctime_ns >= refused_ns
+            if not is_taken and any(
+                it.is_relative_to(top) for it in (old, new) for top in overlays
+            ):
+                return old.name
+        return ""

@@ -14,6 +14,7 @@ from winnow.builds.working_trees import is_own_code
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
+_OF_SCRIPTS = {".py", ".js", ".lua", ".rb", ".sh"}
 
 
 class WorkingFolders:
@@ -39,10 +40,13 @@ class WorkingFolders:
             is_made = not (
                 path in self._shipped or path.is_symlink() or "__pycache__" in path.parts
             )
-            if is_made and path.is_file() and is_own_code(path):
+            # Settings in a state folder are often written in the controller's own language.
+            is_settings = path.suffix in _OF_SCRIPTS and self.old not in path.parents
+            if is_made and path.is_file() and is_own_code(path) and not is_settings:
                 self._prepared_program = path.name
 
     def note_upgrade(self) -> None:
+        self._missed = self._missed or self._replaced_link()
         self.share()
         if self._prepared_program:
             self.why_old_code_runs = (
@@ -99,11 +103,20 @@ class WorkingFolders:
         changes = () if before is None else before.items() ^ self._versions().items()
         return self._missed or min((path.name for path, _ in changes), default="")
 
-    @property
-    def doubt(self) -> str:
-        """Says so if the old build may have failed only because it has a folder of its own."""
+    def _replaced_link(self) -> str:
+        """Names a file of which each build now has its own, as after a write by renaming."""
+        return next((it.name for it in self._links if it.exists() and not it.is_symlink()), "")
+
+    def _unshared_file(self) -> str:
+        made = {*self._entries_of(self.old), *self._entries_of(self._new)} - self._shipped
+        return min((each.name for each in made - {*self._links.values()}), default="")
+
+    def doubt(self, are_both_running: bool) -> str:
+        """Says so if a build may have failed only because it has a folder of its own."""
         name = self._missed_file()
+        if are_both_running:
+            name = name or self._replaced_link() or self._unshared_file()
         return name and (
-            f'a command has written "{name}" in the new build\'s {{here}}, where the old build did '
-            "not see it in time (keep that file in {state_dir})"
+            f'something has written "{name}" in one build\'s {{here}}, where the other did not see '
+            "it in time (keep that file in {state_dir})"
         )

@@ -55,7 +55,7 @@ class Workspace:
     def freeze_build(self, namespace: MountNamespace | None) -> None:
         """Arranges what the run's commands see of the build. Call it before the first starts."""
         self.view = BuildView(namespace, self.folder)
-        self.refused_names = RefusedNames(self.folder, self.view.place_of)
+        self.refused_names = RefusedNames(self.folder, self.view)
         of_images = [bundles.layer_of(each.bundle) for each in self._target.images]
         for layer in tree_of(self._target).layers:
             if layer not in of_images:  # each of their processes gets an overlay of its own

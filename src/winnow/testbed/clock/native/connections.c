@@ -22,6 +22,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 /* A connection to the outside that stays open this long is no passing query, and is reported. */
 #define LASTING_NS SECOND_NS
@@ -48,16 +49,34 @@ bool has_private_networks;        /* then no IP connection can lead outside */
 int64_t closed_listeners;
 int64_t opened_listeners; /* a new one ends Winnow's wait, so that the switches call it at once */
 
-/* Its listener may be in another process's network. channels/uncarried.py looks into that. */
-bool has_refused_abstract_call;
+/* The refused calls to abstract sockets, whose listeners may be in another process's network.
+ * channels/uncarried.py looks into that. */
+static uint64_t refused_names[64];
+int refused_abstract_calls;
 
-bool names_an_abstract_socket(struct thread *thread, registers *call)
+/* A hash of the name that a `connect` or `bind` gives, and of its caller. 0 if that is not abstract. */
+uint64_t abstract_name_in(struct thread *thread, registers *call)
 {
-    struct sockaddr address;
-    size_t size = sizeof address.sa_family + 1;
-    return has_private_networks && (socklen_t)*argument(call, 2) >= size &&
-           read_memory(thread, *argument(call, 1), &address, size) &&
-           address.sa_family == AF_UNIX && !address.sa_data[0];
+    struct sockaddr_un address = {0};
+    socklen_t size = earlier((socklen_t)*argument(call, 2), sizeof address);
+    if (!has_private_networks || size <= sizeof address.sun_family ||
+        !read_memory(thread, *argument(call, 1), &address, size) || address.sun_family != AF_UNIX ||
+        address.sun_path[0])
+        return 0;
+    uint64_t hash = thread->pace;
+    for (size_t at = 0; at < sizeof address.sun_path; at++)
+        hash = 131 * hash + address.sun_path[at];
+    return hash ?: 1;
+}
+
+/* A process that takes the name itself had only asked whether another copy of it runs. */
+void note_abstract_name(uint64_t name, bool is_refused)
+{
+    for (int at = refused_abstract_calls; at--;)
+        if (refused_names[at] == name)
+            refused_names[at] = refused_names[--refused_abstract_calls];
+    if (is_refused && refused_abstract_calls < (int)COUNT_OF(refused_names))
+        refused_names[refused_abstract_calls++] = name;
 }
 
 static ino_t inode_of(int copy)

@@ -255,7 +255,7 @@ static int serve(void)
         answer.closed_listeners = closed_listeners;
         answer.is_spoilt = is_spoilt;
         answer.has_helped = has_helped;
-        answer.has_refused_abstract_call = has_refused_abstract_call;
+        answer.has_refused_abstract_call = refused_abstract_calls > 0;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
         snprintf(answer.refused_name, sizeof answer.refused_name, "%s", refused_name());

@@ -163,10 +163,11 @@ static void begin_call(struct thread *thread)
         may_wake_unseen |= !thread->is_reaper; /* which asks only for a kill at its own end */
         break;
     case SYS_connect:
-        thread->has_result_to_see = names_an_abstract_socket(thread, &call);
+        thread->has_result_to_see = abstract_name_in(thread, &call) != 0;
         break;
     case SYS_bind:
-        has_helped |= names_an_abstract_socket(thread, &call);
+        has_helped |= abstract_name_in(thread, &call) != 0;
+        note_abstract_name(abstract_name_in(thread, &call), false);
         thread->has_result_to_see = may_skip;
         break;
     case SYS_socket:
@@ -199,7 +200,7 @@ static void see_result(struct thread *thread)
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
     if (call.orig_rax == SYS_connect) {
-        has_refused_abstract_call |= (long)call.rax == -ECONNREFUSED;
+        note_abstract_name(abstract_name_in(thread, &call), (long)call.rax == -ECONNREFUSED);
         return;
     }
     if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
