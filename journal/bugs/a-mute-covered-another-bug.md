@@ -6,10 +6,10 @@
 
 **Cause.** A mute covered whatever came under its entry later.
 
-**Fix.** It covers the triggers that the entry had when it was last muted (`triage/mutes.py`). A result of the night's build with another trigger leaves the night unjudged, since one bug with two triggers looks the same. The verdict also says how many failures are muted with no replay.
+**Fix.** It covers the triggers that the entry had when it was last muted (`triage/mutes.py`). A result with another trigger leaves each night unjudged whose build has that entry, since one bug with two triggers looks the same. An independent attempt to break the first fix showed that the result's own build must not matter, and that a merge must cover only the results that it brings. The verdict also says how many failures are muted with no replay.
 
 Packed failures that no result explains are now searched for as long as the night fuzzes, and not only as a sample.
 
-**Cost, and what is left.** A failure that was never searched stays muted if two results of this build explain it, and no sample disagrees. To leave every such night unjudged was rejected: [a night on Kestrel](../one-entry-for-each-bug.md#the-figures) searches 27 of 377 failures, so no mute of a common bug would ever let a night pass.
+**Cost, and what is left.** A failure that was never searched stays muted if two results of this build explain it, and no sample disagrees. To leave every such night unjudged was rejected: [a night on Kestrel](../one-entry-for-each-bug.md#the-figures) searches 27 of 377 failures, so no mute of a common bug would ever let a night pass. How often a real bug must be muted again for a further trigger has not been measured.
 
-**Test.** `test_muting_a_bug_mutes_no_other_that_looks_just_like_it`, whose second case is still expected to fail, and `test_packed_failures_that_nothing_explains_are_searched_beyond_their_sample`.
+**Test.** `test_muting_a_bug_mutes_no_other_that_looks_just_like_it`, whose second case is still expected to fail, `test_only_a_user_can_widen_a_mute` and `test_packed_failures_that_nothing_explains_are_searched_beyond_their_sample`.

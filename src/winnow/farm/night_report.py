@@ -88,7 +88,7 @@ def report_on(
         bug.bug: result
         for bug, _ in report.bugs
         if bug.muted
-        if (result := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug), job.build))
+        if (result := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug)))
     }
     bugs = _without_muted_duplicates(report.bugs, found, sorter)
     return replace(report, verdict=judge_night(replace(report, bugs=bugs), known, unmeant))

@@ -22,7 +22,7 @@ def judge_night(
     report: NightReport, known: Sequence[Bug] = (), unmeant: Mapping[str, str] = {}
 ) -> JobVerdict:
     """The verdict on a night that has ended. `known` has every bug of the farm, and `unmeant` has
-    a job for each muted bug that the build shows by a trigger which the mute does not cover.
+    a job for each muted bug of the build that has a trigger which the mute does not cover.
     """
     terms = report.terms
     only_news = terms.fail_on == "new"

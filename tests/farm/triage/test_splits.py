@@ -180,6 +180,23 @@ def test_a_duplicate_that_two_bugs_explain_fails_no_night_once_both_are_muted(
     assert entry.state == "unsorted" and (entry.bug in project.end(night).alarms) == (muted < 2)
 
 
+@pytest.mark.parametrize("step", ["a new build", "a merge that is undone"])
+def test_only_a_user_can_widen_a_mute(project: Project, step: str) -> None:
+    project.client.edit(common := project.fail(V1, "a1"), BugEdit(muted="it can wait"))
+    project.fail(V1, "a2")
+    if step == "a merge that is undone":
+        project.client.edit(other := project.fail(V1, "b1"), BugEdit(muted="so can this"))
+        project.client.merge(other, common)
+        project.client.split(common, [])
+    assert not is_clean(project.night(build("v2", "a1", "a2") if step == "a new build" else V1))
+
+
+def test_a_bug_that_is_merged_into_a_muted_one_is_muted_too(project: Project) -> None:
+    project.client.edit(common := project.fail(V1, "a1"), BugEdit(muted="it can wait"))
+    project.client.merge(project.fail(V1, "b1"), common)
+    assert is_clean(project.night(V1))
+
+
 def test_a_mute_covers_the_triggers_that_its_bug_had_when_it_was_last_muted(
     project: Project,
 ) -> None:
@@ -203,7 +220,7 @@ def test_a_mute_covers_other_roads_with_the_same_trigger(
     sorter = sorted_from(replace(first, needed_kinds=("link-down",)), later)
     bug = sorter.bug_of("first") or ""
     sorter.take_entry(Entry("key", "test", 2.0, Edited(bug, BugEdit(muted="it can wait"))))
-    uncovered = sorter.mutes.uncovered(bug, sorter.failures(bug), first.build)
+    uncovered = sorter.mutes.uncovered(bug, sorter.failures(bug))
     assert uncovered == (None if is_covered else "later")
 
 

@@ -12,8 +12,8 @@ from tests.browsing import browsing
 from tests.farm.frontend.web.test_pages import sign_in
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
-from winnow.cli.farm.night import _terms, _write_junit
-from winnow.farm.jobs import NightTerms
+from winnow.cli.farm.night import _takes_more_replays, _terms, _write_junit
+from winnow.farm.jobs import JobVerdict, NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
 from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.farm.triage.records import BugEdit
@@ -73,6 +73,30 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
     verdict = project.end(night)
     assert (is_clean(verdict), bool(verdict.alarms)) == (replays == "clean", replays == "failing")
     assert project.bug(later) == listed
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_a_road_that_joins_a_bug_after_its_clean_replays_must_be_replayed_too(
+    project: Project, is_replayed: bool
+) -> None:
+    known = KnownBugs(project.client, tonight := build("v2", "a2"), "tonight")
+
+    def replay() -> str:
+        return project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+
+    for cause in ("a1", "a2"):
+        night = replay()
+        project.fail(build("branch", "a1", "a2"), cause)
+    verdict = project.end(replay() if is_replayed else night)
+    assert not is_clean(verdict) and bool(verdict.alarms) == is_replayed
+
+
+def test_the_command_has_no_night_judged_anew_that_has_failed(project: Project) -> None:
+    night = project.client.status(project.start(V1, NightTerms()))
+    ended = replace(night, state="done", verdict=JobVerdict("unjudged", 3))
+    assert _takes_more_replays(night) and _takes_more_replays(ended)
+    assert not _takes_more_replays(replace(ended, verdict=JobVerdict("failed", 1)))
+    assert not _takes_more_replays(replace(ended, state="cancelled"))
 
 
 def test_a_merge_across_projects_hides_the_bug_from_neither(project: Project) -> None:

@@ -20,7 +20,7 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
-from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, OPEN_STATES, Job, JobVerdict, NightTerms
+from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
 from winnow.farm.triage.records import Bug
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
 from winnow.trace.saving import save
@@ -117,8 +117,7 @@ def night(
         try:
             untold.extend(known.recheck(time.monotonic() + RECHECK_WITHIN_S))
             again = replace(request, seconds=0, terms=_terms(fail_on, asked, untold))
-            # After any other ending, the same request might start a new night.
-            if untold and client.status(job.job).state in (*OPEN_STATES, "done"):
+            if untold and _takes_more_replays(client.status(job.job)):
                 client.start_night(again, digest)
                 rechecks.extend(untold)
                 untold.clear()
@@ -152,6 +151,14 @@ def night(
         "seconds": round(seconds, 1),
     }
     finish(_describe(report, verdict, rechecks, origins), result, Status(verdict.exit_status))
+
+
+def _takes_more_replays(night: Job) -> bool:
+    """Whether to repeat its request. That judges an ended night anew, by the mutes of the moment,
+    and starts another in place of one that has made no run.
+    """
+    has_failed = night.verdict and night.verdict.name == "failed"
+    return night.is_open or (night.state == "done" and not has_failed)
 
 
 def _terms(
@@ -190,7 +197,7 @@ def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -
             told_s = time.monotonic()
 
     ended = follow(client, job, tell)
-    if ended.state == "done" and ended.night and ended.night.undecided:
+    if _takes_more_replays(ended) and ended.night and ended.night.undecided:
         replay_later_bugs()
     return patiently(report)
 

@@ -8,12 +8,11 @@ the entry had at the time. Say that its one result was "link A down":
     host X moves, and no stack or no crash      not covered
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Edited, Entry, Failure, Merged
-from winnow.trace.targets.build import Build
 
 
 class _Trigger(NamedTuple):
@@ -28,9 +27,12 @@ class _Trigger(NamedTuple):
 
 
 class Mutes:
-    def __init__(self) -> None:
+    def __init__(self, pile_of: Mapping[str, str]) -> None:
+        """The caller keeps `pile_of` up to date with the pile of each job."""
+        self._pile_of = pile_of
         self._triggers: dict[str, _Trigger] = {}  # by job
-        self._muted_unix_s: dict[str, float] = {}  # by bug
+        self._muted_unix_s: dict[str, float] = {}  # these two by bug
+        self._merged_unix_s: dict[str, float] = {}
 
     def take_job(self, job: Job) -> None:
         if job.shape and job.state == "done":
@@ -41,15 +43,20 @@ class Mutes:
         match entry.decision:
             case Edited(bug, edit) if edit.muted:
                 self._muted_unix_s[bug] = entry.unix_s
-            case Merged(into=bug):  # whoever merges a bug into a muted one means to mute it
-                self._muted_unix_s[bug] = entry.unix_s
+            case Merged(bug):
+                self._merged_unix_s[bug] = entry.unix_s
 
-    def uncovered(self, bug: str, failures: Sequence[Failure], build: Build | None) -> str | None:
-        """The job of one of a muted bug's results in this build that the mute does not cover."""
-        results, muted_unix_s = [it for it in failures if it.shape], self._muted_unix_s[bug]
-        meant = {self._triggers[it.job] for it in results if it.ended_unix_s <= muted_unix_s}
+    def uncovered(self, bug: str, failures: Sequence[Failure]) -> str | None:
+        """The job of one of a muted bug's results that the mute does not cover."""
+        results = [each for each in failures if each.shape]
+        meant = {self._triggers[each.job] for each in results if self._was_meant(bug, each)}
         for each in results:
-            is_of_it = build and each.build and each.build.digest == build.digest
-            if is_of_it and not any(it.covers(self._triggers[each.job]) for it in meant):
+            if not any(trigger.covers(self._triggers[each.job]) for trigger in meant):
                 return each.job
         return None
+
+    def _was_meant(self, bug: str, result: Failure) -> bool:
+        """Whoever merges a bug into a muted one means to mute the results that it has."""
+        pile = self._pile_of[result.job]
+        merged_unix_s = self._merged_unix_s.get(pile, 0) if pile != bug else 0
+        return result.ended_unix_s <= max(self._muted_unix_s[bug], merged_unix_s)

@@ -137,8 +137,9 @@ class Bug(Struct, frozen=True, kw_only=True):
 
     @property
     def parts(self) -> tuple[str, ...]:
-        """The ids of what a check of it covers. A later merge or return adds one."""
-        return self.bug, *self.merged, *self.returns
+        """The ids of what a check of it covers. A later merge, return or road adds one."""
+        roads = () if self.state == "fixed" else range(1, self.shapes)
+        return self.bug, *self.merged, *self.returns, *(f"{self.bug}-{it}" for it in roads)
 
     @property
     def name(self) -> str:

@@ -79,9 +79,9 @@ class _Summary(NamedTuple):
 class Sorter:
     def __init__(self) -> None:
         self.states = BugStates()
-        self.mutes = Mutes()
         self._members: dict[str, _Member] = {}  # these two by job
         self._pile_of: dict[str, str] = {}
+        self.mutes = Mutes(self._pile_of)
         self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
