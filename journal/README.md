@@ -811,6 +811,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Two builds of an allowed size did not fit in one trace](bugs/two-builds-did-not-fit-in-one-trace.md)
 - [Runs that were not traced were misjudged](bugs/untraced-runs-were-misjudged.md)
 - [A thread's death with no traceback passed](bugs/a-death-with-no-traceback-passed.md)
+- [Resets and datagrams crossed a partition in a shared network](bugs/resets-and-datagrams-crossed-a-partition.md)
 - [A violation that counts at once skipped Winnow's doubts](bugs/a-logged-violation-skipped-the-doubts.md)
 - [The correct Plover failed after a pause](bugs/plover-dated-a-move-by-when-it-read-it.md)
 - [A router that did not forward passed](bugs/a-router-that-did-not-forward-passed.md)
@@ -828,7 +829,6 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`hitless` stood in for `blackhole`](bugs/hitless-stood-in-for-blackhole.md)
 - [`hitless` left out waits for the disk](bugs/hitless-left-out-waits-for-the-disk.md)
 - [A cut traceback hid a thread's death](bugs/a-cut-traceback-hid-a-death.md)
-- [Resets and datagrams crossed a partition in a shared network](bugs/resets-and-datagrams-crossed-a-partition.md)
 - [A controller was blamed while its store was down](bugs/a-lost-store-was-blamed-on-its-controller.md)
 - [A first call that Winnow had refused was blamed on the caller](bugs/a-refused-first-call-was-blamed.md)
 - [A timer's overruns were lost while time was skipped](bugs/a-timers-overruns-were-lost.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Neither leaves an entry in the kernel's tables of sockets.
 
-**Fix.** The kernel counts both. If a count grows during a partition while such a port is open, the run has no verdict. To borrow the sockets would be exact, but Docker denies that along with namespaces.
+**Fix.** The kernel counts datagrams. If that count grows during a partition while such a port is open, the run has no verdict.
 
-**Cost.** The counts are the whole machine's. So on a busy one, a target with an undeclared port gets no verdict under a partition in a shared network.
+**Still open.** The same rule for resets was undone. An independent check lost 2 of 3 correct fuzz runs to it, since the run's own faults reset connections too, and many programs have an idle port. To borrow the listener or trace its calls would be exact, but Docker denies that along with namespaces.
 
-**Test.** `test_a_brief_call_across_a_partition_in_a_shared_network_costs_the_verdict`, `test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict`. The first one's clean run now has the counts held still.
+**Cost.** The count is the whole machine's. So on a busy one, a target with an undeclared UDP port gets no verdict under a partition in a shared network.
+
+**Test.** `test_udp_to_one_machine_across_a_partition_in_a_shared_network_costs_the_verdict`. The second case of `test_a_brief_call_across_a_partition_in_a_shared_network_costs_the_verdict` is expected to fail.

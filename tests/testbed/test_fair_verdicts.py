@@ -23,8 +23,6 @@ from tests.testbed.faults.routers import (
 )
 from tests.testbed.processes.test_line_buffers import compiled
 from winnow.replay.driver import Replayer
-from winnow.testbed.channels import shared_wiring
-from winnow.testbed.channels.ports import UnlistedTraffic
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.processes import reaper
@@ -42,6 +40,7 @@ from winnow.trace.topologies.topology_file import load_topology
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
 POWER_LOSS = {"do": "switch-power-loss", "switch": 1}
 AT_NEWS_OF_A_PORT = "note_port(switch, body[8:])"
+_LEAVES_NO_SIGN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no table lists it")
 
 
 def test_a_signal_that_winnow_ignores_still_reaches_the_controller(tmp_path: Path) -> None:
@@ -197,7 +196,11 @@ else:
 
 @pytest.mark.parametrize(
     ("kind", "name", "is_reset"),
-    [("SOCK_STREAM", "TCP", False), ("SOCK_STREAM", "TCP", True), ("SOCK_DGRAM", "UDP", False)],
+    [
+        ("SOCK_STREAM", "TCP", False),
+        pytest.param("SOCK_STREAM", "TCP", True, marks=_LEAVES_NO_SIGN),
+        ("SOCK_DGRAM", "UDP", False),
+    ],
 )
 def test_a_brief_call_across_a_partition_in_a_shared_network_costs_the_verdict(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str, name: str, is_reset: bool
@@ -221,12 +224,7 @@ signal.signal(signal.SIGUSR2, call)
     cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
     trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
     assert f"cannot stop {name}" in verdict_of(trace)
-    if name == "TCP" and not is_reset:
-        # Other tests share this machine, and reset connections all the time.
-        monkeypatch.setattr(shared_wiring, "unlisted_traffic", lambda: UnlistedTraffic(0, 0))
-        assert "cannot stop TCP" in verdict_of(
-            run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
-        )
+    if name == "TCP":
         assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
 
 
@@ -608,16 +606,3 @@ def test_a_restart_excuses_a_targets_own_invariant_only_on_the_restarted_replica
     restart = ({"do": f"controller-{do}", "replica": 0} for do in ("crash", "start"))
     said = verdict_of(run(tmp_path, target, *restart, harm))
     assert said == verdict if late else verdict in said
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each replica has its own session")
-def test_winnow_has_no_smaller_share_of_a_core_than_its_replica(tmp_path: Path) -> None:
-    """Linux shares a core out by session, and thins a session's share by its work elsewhere."""
-    source = (toy := target_file(tmp_path / "toy")) / "router.py"
-    notes = f"import os; open('{tmp_path}/session', 'w').write(str(os.getsid(0)))"
-    source.write_text(f"{notes}\n{source.read_text()}")
-    (tmp_path / "inputs").write_text(json.dumps(SETTLE))
-    command = [Path(sys.executable).with_name("winnow"), "record", toy, "-t", "ring:4"]
-    with subprocess.Popen([*map(str, command), "-s", "inputs"], cwd=tmp_path) as winnow:
-        os.waitid(os.P_PID, winnow.pid, os.WEXITED | os.WNOWAIT)
-        assert os.getsid(winnow.pid) in (winnow.pid, int((tmp_path / "session").read_text()))

@@ -102,17 +102,10 @@ def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:
             yield (_port_in(row[1]), _port_in(row[2])), row[_INODE_COLUMN]
 
 
-class UnlistedTraffic(NamedTuple):
-    """What no table of sockets shows, as counted for all programs in the machine's network."""
-
-    resets: int
-    datagrams: int
-
-
-def unlisted_traffic() -> UnlistedTraffic:
+def count_datagrams() -> int:
+    """How many all programs have sent in the machine's network."""
     counters = counters_in("\n".join(map(_text_of, ("snmp", "snmp6"))))
-    datagrams = counters["UdpOutDatagrams"] + counters["Udp6OutDatagrams"]
-    return UnlistedTraffic(counters["TcpEstabResets"], datagrams)
+    return counters["UdpOutDatagrams"] + counters["Udp6OutDatagrams"]
 
 
 def counters_in(text: str) -> Counter[str]:

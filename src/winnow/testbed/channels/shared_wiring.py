@@ -19,12 +19,11 @@ from winnow.testbed.channels.owners import far_end, sockets_of
 from winnow.testbed.channels.ports import (
     LOOPBACK,
     ListedSocket,
-    UnlistedTraffic,
+    count_datagrams,
     sockets_in,
     sockets_on,
     tcp_connections,
     tcp_listeners,
-    unlisted_traffic,
 )
 from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.exchange import Exchange
@@ -54,8 +53,7 @@ class SharedWiring(ProcessWiring):
         self._slip = ""
         self._next_look_s = 0.0
         self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
-        self._traffic_before = UnlistedTraffic(0, 0)
-        self._back_doors: set[int] = set()  # the undeclared TCP ports at the latest look
+        self._datagrams_before = 0
         self._had_udp_door = False
         self._unknown_calls: list[socket.socket] = []  # those whose callers could not be told
 
@@ -142,24 +140,23 @@ class SharedWiring(ProcessWiring):
 
     def _look_for_brief_calls(self) -> None:
         """The kernel lists a closed connection for a minute, but not whose it was. It only counts
-        resets and datagrams, so any of those may have been for an undeclared port that was open.
+        datagrams, so any of those may have been for an undeclared port that was open.
         """
-        holders, traffic = self._holders(), unlisted_traffic()
+        holders, datagrams = self._holders(), count_datagrams()
         back_doors = {it.port for it in tcp_listeners() if it.inode in holders}
         back_doors -= {port for it in self.processes for port in self.addresses.ports_of(it)}
         udp = [it for it in sockets_in("udp", "udp6") if it.inode in holders]
         has_udp_door = not {0, *(it.port for it in udp)}.isdisjoint(it.peer for it in udp)
-        ports = back_doors | self._back_doors
-        tcp = sockets_in("tcp", "tcp6") if ports else []
-        ended = {it for it in tcp if it.inode == "0" and ports & {it.port, it.peer}}
-        if self._ended_before is not None and len(self.processes) > 1:
-            before = self._traffic_before
-            if ended - self._ended_before or (ports and traffic.resets > before.resets):
+        tcp = sockets_in("tcp", "tcp6") if back_doors else []
+        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
+        if self._ended_before is not None:
+            if ended - self._ended_before:
                 self._note_slip(_UNDECLARED_TCP)
-            if (has_udp_door or self._had_udp_door) and traffic.datagrams > before.datagrams:
+            if (has_udp_door or self._had_udp_door) and datagrams > self._datagrams_before:
                 self._note_slip("a partition cannot stop UDP on a port that is not declared")
-        self._ended_before, self._traffic_before = ended, traffic
-        self._back_doors, self._had_udp_door = back_doors, has_udp_door
+        else:
+            self._ended_before = ended
+        self._datagrams_before, self._had_udp_door = datagrams, has_udp_door
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:
