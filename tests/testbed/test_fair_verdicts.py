@@ -222,8 +222,9 @@ signal.signal(signal.SIGUSR2, call)
     target = replace(target, replicas=2, env=target.env | {"ME": "{replica}"})
     call = {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]}
     cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
-    trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
-    assert f"cannot stop {name}" in verdict_of(trace)
+    for _ in range(5 if is_reset else 1):  # a look may fall within the call by chance
+        trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
+        assert f"cannot stop {name}" in verdict_of(trace)
     if name == "TCP":
         assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
 
