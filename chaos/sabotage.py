@@ -117,6 +117,7 @@ SABOTAGES = {
         (
             Edit("farm/storage/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),
             Edit("farm/operate/backup.py", "missing=_still", "missing=[] and _still"),
+            Edit("farm/operate/backup.py", "await self._fetch_named()", "pass"),
         ),
     ),
     "an-edit-is-dropped": Sabotage(
