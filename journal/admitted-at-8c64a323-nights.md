@@ -14,10 +14,10 @@
 | A mild load could end a job `not-certified` | Did not show in the simulation, since spoilt replays use up no limit | `test_a_search_outlasts_a_load_that_spoils_replays_and_is_too_mild_to_starve_them` |
 | After three searches with no result, only a sample was searched | Fixed. Packed ones are searched while the night fuzzes. The rest stay unsorted, and fail it | [bug](bugs/look-alikes-of-fruitless-searches-were-not-searched.md) |
 | One bug can have several entries | Open, with no new attempt. Each [earlier one](a-bug-is-its-mistake.md) risked mixing bugs | `test_one_bug_that_does_two_sorts_of_harm_has_one_entry` |
-| One search in 27 stood still; others did for 31 s and 45 s | Open: those were never reproduced, so they have no test. Three other causes are fixed, and a job says what it waits for | [one](bugs/a-broken-build-waited-behind-long-campaigns.md), [two](bugs/a-small-share-never-got-a-worker.md), [three](bugs/campaigns-stopped-each-other-for-ever.md) |
+| One search in 27 stood still; others did for 31 s and 45 s | Those runs kept nothing that proves a cause. [Stuck tasks](bugs/a-stuck-task-held-a-search.md) give such standstills, and are fixed. So are three other causes, and a job says what it waits for | [one](bugs/a-broken-build-waited-behind-long-campaigns.md), [two](bugs/a-small-share-never-got-a-worker.md), [three](bugs/campaigns-stopped-each-other-for-ever.md) |
 | Workers still rested 180 s after a shortage of CPU | Did not show in the simulation. A rest lasts two minutes at most, and only a new shortage renews it | `test_no_worker_rests_for_over_two_minutes_after_a_shortage_of_cpu` |
-| A search waits for a third hung replay, or a slow one | The third is fixed. To stop a fourth would fail a true bug's certificate, and a slow one looks hung, so it waits and names the worker | [bug](bugs/a-job-waited-without-saying-for-what.md) |
-| A burst of searches delays uploads and urgent jobs | Open: see below | `test_an_urgent_job_starts_within_2_s_though_a_burst_has_filled_the_ledgers_queue` |
+| A search waits for a third hung replay, or a slow one | Fixed for all four that two machines can hold. **Open** where its other tasks take over 10 s, since a hung one then looks slow. That has an expected failure | [bug](bugs/a-stuck-task-held-a-search.md) |
+| A burst of searches delays uploads and urgent jobs | [Fixed](bugs/a-burst-of-searches-was-not-pushed-back.md) for uploads, claims and planning. Open for the queue to the ledger: see below | `test_an_urgent_job_starts_within_2_s_though_a_burst_has_filled_the_ledgers_queue` |
 | On a crowded farm, replays need not resume in 30 s | Impossible where one replay of each job takes longer. The coordinator that once took no trace for 15 s was not reproduced | [guarantees](../docs/guarantees.md) |
 | A trace that brings machines down, or has no copy, keeps its job open | Not a bug. To end it would let faults fail a job. It says why it waits, and holds up no other | `tests/farm/simulation/test_losses.py` |
 | A pause, a shortage of CPU or one machine leaves a correct build unjudged | Impossible: a rare true bug gives the same runs, and unjudged is the safe answer | [pause](bugs/a-paused-worker-failed-a-night.md), [machine](bugs/one-machine-blamed-a-build.md) |

@@ -14,4 +14,6 @@ A certificate's replay may also be compared with a single hit, but must then tak
 
 **What is left.** A hung replay whose like take over 10 s is waited for three times as long, since until then it looks like a slow one. On a farm of three machines, no machine can be spared. The job's status names the worker in both cases.
 
+A shortage of CPU looks much the same from outside. On four workers whose cores were taken by other work, three searches together made about one replay in 2 s, while a worker was told to rest for up to 113 s. The earlier standstill of 20 s came with much unexplained use of CPU, so it may have been such a rest.
+
 **Test.** `tests/farm/simulation/test_stuck_tasks.py`.
