@@ -10,6 +10,8 @@
 
 A certificate's replay may also be compared with a single hit, but must then take ten times as long. The first three that are stopped count against the certificate, as before. The fourth is merely lost, as on a dead machine. All five replays that are judged must then be hits.
 
+The first form of that fix forgot a machine after five minutes, and then stopped the third try too. So a task that takes longer on any machine never ended. The third try is now always waited for.
+
 **Cost.** A task that is far slower than all before it, on any machine, is begun three times. That wastes 24 s, or six times the longest earlier task. An installation goes on meanwhile. The stated rate of a certificate with four stopped replays leaves the fourth out.
 
 **What is left.** A hung replay whose like take over 10 s is waited for three times as long, since until then it looks like a slow one. On a farm of three machines, no machine can be spared. The job's status names the worker in both cases.

@@ -74,6 +74,24 @@ def test_tasks_that_are_slow_on_every_machine_are_stopped_on_two_at_most(
     assert len(stopped_on) <= 2
 
 
+@pytest.mark.parametrize(("survey_s", "assembly_s"), [(0, 350), (55, 200)])
+def test_a_task_that_takes_minutes_on_any_machine_is_begun_three_times_at_most(
+    survey_s: float, assembly_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, tries = World(seed=1), StandinPerformer.perform, list[Task]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        await asyncio.sleep(survey_s * isinstance(task.work, Survey))
+        if isinstance(task.work, Assemble):
+            tries.append(task)
+            await asyncio.sleep(assembly_s * (len(tries) <= 3))
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    check_answer(world, _search(world, cores=1), CAUSE)
+    assert len(tries) == 3
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can freeze after any last check")
 def test_a_worker_that_freezes_just_after_checking_its_permit_starts_no_replay_late(
     monkeypatch: pytest.MonkeyPatch,

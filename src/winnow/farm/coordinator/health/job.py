@@ -51,6 +51,7 @@ class JobHealth:
         self._hangs: dict[Place, tuple[Kind, float]] = {}  # since a success, with their lengths
         self._hung_until_s: dict[str, float] = {}  # by worker
         self._needs_the_hung = False  # it has stood still without such workers
+        self._needs_the_stuck = False  # or without the machines on which its tasks were stuck
         self._now_s = 0.0
         self._blocked_since_s = math.inf  # since when only barred workers have been there
         self._stalls: list[Place] = []  # in a row
@@ -73,7 +74,8 @@ class JobHealth:
             hung.update(name for place in slow for name in (place.machine, place.worker))
             self.benched |= self._census.dispensable_among(hung)
         stuck_on = self.stuck_tasks.machines(now_s)
-        if stuck_on and not self._needs_the_hung and self._can_also_spare(stuck_on):
+        self._needs_the_stuck |= bool(stuck_on) and now_s - self._blocked_since_s > BENCHED_FOR_S
+        if stuck_on and not self._needs_the_stuck and self._can_also_spare(stuck_on):
             self.benched |= stuck_on
         self.is_resting = now_s < self._struck_s + self._rest_s or (
             self._is_stalled and now_s < self._last_stall[0] + STALLED_REST_S
@@ -150,7 +152,7 @@ class JobHealth:
     def give_up_if_stuck(self, task: Task, place: Place, held_s: float, now_s: float) -> bool:
         """Whether this task should go to another machine. If so, its machine is benched."""
         is_stuck = self.stuck_tasks.is_stuck(task, place.machine, held_s, now_s)
-        if self._needs_the_hung or not (is_stuck and self._can_also_spare({place.machine})):
+        if self._needs_the_stuck or not (is_stuck and self._can_also_spare({place.machine})):
             return False
         self.stuck_tasks.note_stop(place.machine, held_s, now_s)
         self.benched |= {place.machine}

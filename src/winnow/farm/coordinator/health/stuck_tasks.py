@@ -15,7 +15,6 @@ from collections import defaultdict, deque
 
 from winnow.farm.coordinator.health.setbacks import MOST_SICK_MACHINES
 from winnow.farm.coordinator.health.stragglers import TIMES_THE_SLOWEST
-from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Replay, Task
 
 # A task may be stuck on two machines in turn, and its job must still resume within 30 s.
@@ -23,7 +22,8 @@ LEAST_PATIENCE_S = 12.0
 FIRST_TASK_S = 8.0  # what a task is assumed to take, until one has been answered
 # A larger replay has a longer time limit, and is expected to use this part of the difference.
 PART_OF_THE_LIMIT = 0.1
-AVOIDED_FOR_S = 300.0
+# A machine is avoided for this long, and at least until the task has had its time on two others.
+AVOIDED_FOR_S, AVOIDED_FOR_TRIES = 300.0, 4
 REMEMBERED_OF_EACH_KIND = 32
 
 
@@ -34,10 +34,15 @@ class StuckTasks:
         )
         self._largest_limit_s = 0.0  # of the replays that were answered
         self._stops: dict[str, tuple[float, float]] = {}  # by machine: when, and after how long
+        self._awaited: set[str] = set()  # the tasks that were slow on a third machine
 
     def machines(self, now_s: float) -> set[str]:
         """The machines that the job should avoid."""
-        return {it for it, (at_s, _) in self._stops.items() if now_s - at_s < AVOIDED_FOR_S}
+        return {
+            machine
+            for machine, (at_s, held_s) in self._stops.items()
+            if now_s - at_s < max(AVOIDED_FOR_S, AVOIDED_FOR_TRIES * held_s)
+        }
 
     def note_answer(self, task: Task, took_s: float) -> None:
         self._took_s[type(task.work)].append(took_s)
@@ -51,8 +56,11 @@ class StuckTasks:
         expected_s = max(map(max, self._took_s.values()), default=FIRST_TASK_S)
         if isinstance(task.work, Replay) and self._largest_limit_s:
             expected_s += PART_OF_THE_LIMIT * max(task.limit_s - self._largest_limit_s, 0)
-        voices = {*map(voice_of, (*self.machines(now_s), machine))}
-        return held_s > TIMES_THE_SLOWEST * expected_s and len(voices) <= MOST_SICK_MACHINES
+        if held_s <= TIMES_THE_SLOWEST * expected_s:
+            return False
+        if len(self.machines(now_s) | {machine}) > MOST_SICK_MACHINES:
+            self._awaited.add(task.id)
+        return task.id not in self._awaited
 
     def note_stop(self, machine: str, held_s: float, now_s: float) -> None:
         self._stops[machine] = now_s, held_s
