@@ -101,7 +101,7 @@ class Load:
             self._rhythm, self._recorder, self.traces, self._specimens[0], self._starts
         )
         roles: list[tuple[str, Callable[[Client], None], int]] = [
-            ("author", self._submit_jobs, mix.jobs - 1),
+            ("author", self._submit_jobs, max(mix.jobs - 1, 0)),
             ("script", self._submit_jobs_by_command, 1),
             ("uploader", self._upload, mix.uploaders),
             ("campaigner", self._launch_campaigns, 1),
