@@ -12,6 +12,8 @@ A trace from before 2683dbf may have noted nothing of a plain exit but its statu
 
 An independent attempt to break the fix found two more cases, which are mended. A complaint was overlooked if an input came during the shutdown, so a line that was said only once among the last twelve now counts wherever the inputs fell. A remark was lost if its request's id happened to have no digit.
 
+**Undone after a stack.** The same attempt lost a sure traceback to a shutdown that logged each pending task. No run lives through such lines, so the earlier rule holds there: two crashes differ only if each has a line of its own.
+
 **What was not chosen.** To excuse a line that a replay of the whole trace lacks. That replay may itself have met the other crash.
 
 **Cost.** A remark that is never made again loses its crash the result. An input that only adds a line to the crash stays in the result, as does one whose line a buffer has held back until the exit. A random word in a harmless line takes the 8 runs that any random word does. `winnow verify` refuses a stored result whose replays have other last lines than its recording, since that version looked for no remarks. Every other command still takes such a result.

@@ -6,8 +6,8 @@
 
 **Cause.** A name keeps only part of its entry: the quoted message if there is one, the first line, and the innermost function, which may be an installed package's.
 
-**Fix.** Names stay as they are, since stored traces have them. Where a name leaves words out, all the entry's words become one more new line, which [must come back](a-complaint-was-known-by-its-sound.md). That takes in two further lines of a message, and the innermost function outside installed packages. An uncaught exception gets the same, and a forbidden line loses its colours.
+**Fix.** Names stay as they are, since stored traces have them. Where a name leaves words out, all the entry's words become one more new line, which [must come back](a-complaint-was-known-by-its-sound.md). That takes in two further lines of the form `status = 9`, and the innermost function outside installed packages. An uncaught exception gets the same, and a forbidden line loses its colours.
 
-**What is left.** Traces of 8c64a323 and before did not note those words. A single quoted word is still masked as a value. So is a field such as `worker=beta`: at first those counted, and an independent attempt to break the fix lost a sure crash to one.
+**What is left.** Traces of 8c64a323 and before did not note those words. A single quoted word is still masked as a value. So is a field such as `worker=beta`: at first those counted, and an independent attempt to break the fix lost a sure crash to one. It lost another when any indented line counted.
 
 **Test.** `test_a_word_that_its_name_leaves_out_still_makes_another_crash` and the two tests after it.

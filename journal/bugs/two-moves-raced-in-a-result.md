@@ -8,7 +8,7 @@
 
 **Fix.** A move is marked as unheard if the host's previous announcement came from another switch, and no replica that had to act on it has both read it and spoken since. A stale route after such a move is neither a hit nor a finding, unless the recording was marked too.
 
-**A second fix.** That kept a search from following the race. But this result hit by its true bug, and still had the two moves because its time had run out. Now any replay with a race that the recording cannot have had certifies nothing. With up to 32 inputs it is a miss, and a longer one only guides the cuts.
+**A second fix.** That kept a search from following the race. But this result hit by its true bug, and still had the two moves because its time had run out. Now any replay with a race certifies nothing, if the recording had waited there for an answer or a settle. A mere pause does not count, since a busy controller may not have read the first move by then. With up to 32 inputs it is a miss, and a longer one only guides the cuts.
 
 **Cost.** A long trace with such a race cannot be an early result.
 

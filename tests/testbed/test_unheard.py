@@ -126,7 +126,12 @@ def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
     answer = "        if kind == 10: time.sleep(0.1); on_connect(key.fileobj)\n"
     program.write_text(program.read_text() + answer)
     other = load_topology("ring:4").spare_ports[2]
-    onward = MOVE | {"switch": other.switch, "port": other.port, "wait": 0.5}
+    onward = MOVE | {
+        "switch": other.switch,
+        "port": other.port,
+        "after": {"type": "FLOW_MOD"},
+        "within": 5,
+    }
     lines: list[dict[str, object]] = [MOVE, onward, {"do": "settle"}]
     lines.append({"do": "link-down", "a": 3, "b": 4})
     replayer = Replayer(api.record(tmp_path, "ring:4", lines))
@@ -134,6 +139,9 @@ def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
     assert replayer.attempt(Subsequence((1, 2), orderings=())).outcome == "reproduced"
     raced = replayer.attempt(Subsequence((0, 1, 2), orderings=()))
     assert (raced.outcome, raced.violation) == ("missed", None)
+    lines[1] = MOVE | {"switch": other.switch, "port": other.port}
+    hasty = Replayer(api.record(tmp_path, "ring:4", lines))
+    assert hasty.attempt(Subsequence((0, 1, 2), orderings=())).outcome == "reproduced"
 
 
 def test_a_move_that_follows_the_answer_to_the_one_before_is_not_marked() -> None:

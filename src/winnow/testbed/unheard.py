@@ -22,8 +22,6 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, Message, Record, Settle
 from winnow.trace.scenarios.lines import Line
 
-_AT_ONCE_US = 50_000
-
 
 def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
     """The hosts that a recording moved on to another switch, with no sign that it had waited for
@@ -39,10 +37,10 @@ def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
             if moves and each.dest >= 0 and class_of(each.data) is MessageClass.WRITE:
                 written_us = each.time_us
         elif type(each) is Input and each.line.do == "host-move" and (host := each.line.host):
-            if (last := moves.get(host)) and last.line.switch != each.line.switch:
-                is_hasty = not each.line.after and each.time_us - last.time_us < _AT_ONCE_US
-                if is_hasty or written_us < last.time_us:
-                    raced.add(host)
+            last = moves.get(host, each)
+            has_waited = each.line.after and written_us >= last.time_us
+            if last.line.switch != each.line.switch and not has_waited:
+                raced.add(host)
             moves[host] = each
     return raced
 

@@ -155,7 +155,7 @@ class _LogEntry:
     is_wrapper: bool = False  # its exception was raised because of the one before it
     message: str = ""  # what its line says, if that is structured
     quoted: tuple["_LogEntry", ...] = ()  # the reports of any stacks that such a line quotes
-    further_lines: tuple[str, ...] = ()  # the first indented ones below it, other than its stack's
+    further_lines: tuple[str, ...] = ()  # the first ones below it like "  status = 9"
     caller: str = ""  # the innermost function of a Python stack that is in no installed package
 
     @property
@@ -302,6 +302,12 @@ def _has_fresh_report(words: Words) -> bool:
     return bool(words.names) and not words.is_stale
 
 
+def _has_fresh_stack(words: Words) -> bool:
+    """A report with no stack is one of the new lines too."""
+    reports = set(words.names.split("; ")).difference(words.new_lines)
+    return not words.is_stale and any(each.split()[-2:-1] == ["in"] for each in reports)
+
+
 def digest_of(name: str) -> str:
     return f"{zlib.crc32(_unmasked(name).encode(errors='replace')):08x}"
 
@@ -347,7 +353,7 @@ def _entries_of(log: Sequence[str], unfolds: bool = True) -> list[_LogEntry]:
                 entries.append(above)
             above = _LogEntry(0, "")
         elif at == last.at + len(last.further_lines) + 1 <= last.at + _MOST_FURTHER_LINES:
-            last.further_lines += () if line.split()[:1] in ([], ["at"]) else (line,)
+            last.further_lines += (line,) if line.split()[1:2] == ["="] else ()
     return entries
 
 
@@ -420,10 +426,28 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
     lacking, added = news(old, new), news(new, old)
     if then.remarks is None:  # an earlier version may have read less of the recording's log
         added = news(_folded(now), _folded(then))
+    if _has_fresh_stack(old) and _has_fresh_stack(new):
+        # What follows a stack is mostly the chatter of a shutdown, which no run can live through.
+        lacking, added = _unlike_chatter(lacking, old, new), _unlike_chatter(added, new, old)
+        return lacking + added if lacking and added else []
     for old, new in others:
         if news(new, old):
             lacking += news(old, new)
     return lacking + added
+
+
+def _unlike_chatter(lines: list[str], own: Words, other: Words) -> list[str]:
+    """Leaves out the lines before the last that the other crash has too, but for one word."""
+
+    def is_echoed(words: list[str]) -> bool:
+        others = (each.split() for each in other.new_lines[1:])
+        return any(len(words) == len(it) > 1 == sum(map(str.__ne__, words, it)) for it in others)
+
+    return [
+        line
+        for line in lines
+        if line in own.new_lines[:1] or _ERROR.search(line) or not is_echoed(line.split())
+    ]
 
 
 def _unsaid_by(words: Words, lines: Iterable[str], remarks: str) -> list[str]:

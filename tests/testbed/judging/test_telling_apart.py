@@ -247,3 +247,20 @@ def test_a_stored_name_that_lacks_the_further_words_still_comes_back() -> None:
 def test_a_complaint_counts_though_an_input_came_during_the_shutdown() -> None:
     recorded = crash_violation(0, 1, ["no route", "goodbye"], stale_lines=1)
     assert are_one(recorded, crash("no route\ngoodbye")) and not are_one(recorded, crash("goodbye"))
+
+
+@pytest.mark.parametrize(
+    "endings",
+    [
+        ("stopping the arp task\nbye", "bye"),
+        ("stopping arp\nbye", "stopping lldp\nbye"),
+        ("  checked acl", "  checked nat"),
+    ],
+)
+def test_chatter_after_a_stack_makes_no_other_crash(endings: tuple[str, str]) -> None:
+    assert are_one(*(crash(python("f", f"KeyError: 3\n{it}")) for it in endings))
+
+
+@pytest.mark.xfail(reason="it reads like chatter", raises=AssertionError, strict=True)
+def test_a_complaint_after_a_caught_exception_is_told_from_that_exception_alone() -> None:
+    assert not are_one(crash(python("f", "OSError\nno route")), crash(python("f", "OSError")))
