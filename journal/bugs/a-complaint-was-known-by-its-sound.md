@@ -6,11 +6,11 @@
 
 **Cause.** Lists of words decided which lines were farewells, trouble or harmless, and only some lines had to come back. But "a host has moved" before "no route" is the same bytes in one bug as a complaint before a farewell is in another.
 
-**Fix.** The lists are gone. Each crash must have said every new line of the other. A line is excused only by evidence: a run said it, and the controller was still up after all of `grace`. A replay that differs only in such lines makes up to three runs without the likely trigger, and is then made again. Its log notes the remarks, so `verify` and a farm's audit need nothing more.
+**Fix.** The lists are gone. Each crash must have said every new line of the other. A line is excused only by evidence: a run said it, and the controller was still up after `grace`, and after as long again as the recording's last two groups of inputs took. A replay that differs only in such lines makes up to three runs without the likely trigger, and is then made again. Its log notes the remarks, so `verify` and a farm's audit need nothing more.
 
 A trace from before 2683dbf may have noted nothing of a plain exit but its status. Its result now says that it may be of another bug.
 
-An independent attempt to break the fix found two more cases, which are mended. A complaint was overlooked if an input came during the shutdown, so a line that was said only once among the last twelve now counts wherever the inputs fell. A remark was lost if its request's id happened to have no digit.
+An independent attempt to break the fix found three more cases, which are mended. A wait of `grace` alone took a complaint before a slow shutdown for a remark. A complaint was overlooked if an input came during the shutdown, so a line that was said only once among the last twelve now counts wherever the inputs fell. A remark was lost if its request's id happened to have no digit.
 
 **Undone after a stack.** The same attempt lost a sure traceback to a shutdown that logged each pending task. No run lives through such lines, so the earlier rule holds there: two crashes differ only if each has a line of its own.
 

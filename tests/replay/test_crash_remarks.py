@@ -7,8 +7,12 @@ from msgspec.structs import replace
 
 from tests.minimize.toy import cuts, make_target, winnow
 from tests.testbed.processes.test_crash import crash
+from winnow import api
 from winnow.minimize.certificate import CertificateError, check_recorded_crash, verified
+from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.crash_remarks import CrashRemarks
+from winnow.replay.driver import Replayer
+from winnow.replay.graph import END
 from winnow.trace.crashes import names_in
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import same_violation
@@ -77,3 +81,19 @@ def test_a_remark_is_known_though_its_id_happens_to_have_no_digit() -> None:
     remarks = CrashRemarks(recorded, (0,), lambda _: names_in(["[v7lp] a port has changed"]))
     remarks.try_out(())
     assert same_violation(recorded, remarks.marked(seen))
+
+
+def test_a_complaint_before_a_long_shutdown_is_no_remark(tmp_path: Path) -> None:
+    code = """
+        import threading
+        def react(switch):
+            if switch == 3:
+                print("no route" * (1 in down), file=sys.stderr)
+                threading.Timer(3, lambda: os.write(2, b"goodbye\\n") and os._exit(1)).start()
+    """
+    first, second, third = ({"do": "link-down", "a": it, "b": it + 1} for it in (1, 3, 5))
+    settle: dict[str, object] = {"do": "settle"}
+    lines = first, settle, second, third | {"wait": 2.4}, settle | {"wait": 1.5}
+    replayer = Replayer(api.record(make_target(tmp_path, code), "ring:8", lines))
+    other = replayer.attempt(Subsequence((1,), gaps=(Gap(END, 5.0),)))
+    assert other.violation and other.outcome == "missed"

@@ -38,7 +38,7 @@ from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.unheard import hosts_that_may_have_raced
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input, Record, Trace
+from winnow.trace.events import Input, Record, Settle, Trace
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
@@ -157,6 +157,14 @@ class Replayer:
         is_recorded_build = self._target == self._trace.header.target
         return is_real_time and self._may_trace and is_recorded_build and not was_traced
 
+    @cached_property
+    def _dying_s(self) -> float:
+        """How long the recorded crash may have taken: its last two groups of inputs."""
+        records = self._trace.records
+        last_us = max((it.time_us for it in records if type(it) is Input), default=0)
+        settled_us = [it.time_us for it in records if type(it) is Settle and it.time_us <= last_us]
+        return self._trace.summary.seconds - min(settled_us[-2:], default=0) / 1e6
+
     def _lived_through(self, subsequence: Subsequence) -> set[str]:
         survived: set[str] = set()
         self._attempt(subsequence, None, False, False, survived=survived)
@@ -224,7 +232,7 @@ class Replayer:
                     player.has_had_enough = enough_marker(log).exists
                 try:
                     player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
-                    said = set() if survived is None else player.lived_through()
+                    said = set() if survived is None else player.lived_through(self._dying_s)
                 except StartError:
                     if plan.is_neighbour or not run.testbed.clock.has_misled:
                         raise

@@ -186,12 +186,12 @@ class ReplayPlayer(Player):
         kind = sought.witnesses[0].kind
         return any(read_crash(log, kind).last_words.names == words.names for log in logs)
 
-    def lived_through(self) -> set[str]:
-        """Names the lines said so far, if the controller then stays up for all of `grace`."""
+    def lived_through(self, dying_s: float) -> set[str]:
+        """Names the lines said so far, if the controller outlives them by `dying_s` and `grace`."""
         testbed = self._testbed
         running = (it.process for it in testbed.supervisor.members if it.is_running)
         logs = [list(each.log) for each in running if each]
-        testbed.run_until(lambda: False, testbed.target.check.grace_s + _LONGEST_EXIT_S)
+        testbed.run_until(lambda: False, dying_s + testbed.target.check.grace_s + _LONGEST_EXIT_S)
         return set() if self._run.violation or self._passed else set().union(*map(names_in, logs))
 
     def _note_delivery(self) -> None:
