@@ -205,11 +205,13 @@ def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> Last
     times_said = Counter(each.name for each in entries)
     stale = {detail for at, detail in details.items() if at < stale_lines}
     new_lines = list(words.new_lines)
-    for entry in entries[:_ENTRIES_SEARCHED]:
-        is_telling = entry is entries[0] or not _LOW_LEVEL.search(entry.line)
-        if is_telling and entry.at in details and details[entry.at] not in stale:
+    telling = [
+        it for it in entries if it is entries[0] or it.function or not _LOW_LEVEL.search(it.line)
+    ]
+    for entry in telling[:_ENTRIES_SEARCHED]:
+        if entry.at in details and details[entry.at] not in stale:
             new_lines.append(details[entry.at])
-        if is_telling and entry.at < stale_lines and times_said[entry.name] == 1:
+        if entry.at < stale_lines and times_said[entry.name] == 1:
             new_lines += filter(None, (entry.name, entry.detail))
         if entry.function and not entry.is_wrapper:
             break
@@ -265,9 +267,8 @@ def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines:
     names = [each.name for each in entries]
     times_said = Counter(reversed(names))  # the latest first
     remembered = _remembered(list(times_said))
-    # With no report to go by, the complaint may lie deep, since C flushes `stdout` only after it.
-    depth = _ENTRIES_SEARCHED if _has_fresh_report(words) else len(remembered)
-    near_the_end = set(remembered[:depth])
+    # The complaint may lie deep, under farewells, or since C flushes `stdout` only after it.
+    near_the_end = set(remembered)
     stale = {name for entry, name in zip(entries, names, strict=True) if entry.at < stale_lines}
     new_lines: dict[str, str] = {}  # each as it was printed, by its name
     for entry, name in zip(reversed(entries), reversed(names), strict=True):

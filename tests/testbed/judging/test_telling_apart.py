@@ -264,3 +264,10 @@ def test_chatter_after_a_stack_makes_no_other_crash(endings: tuple[str, str]) ->
 @pytest.mark.xfail(reason="it reads like chatter", raises=AssertionError, strict=True)
 def test_a_complaint_after_a_caught_exception_is_told_from_that_exception_alone() -> None:
     assert not are_one(crash(python("f", "OSError\nno route")), crash(python("f", "OSError")))
+
+
+@pytest.mark.parametrize("stale_lines", [0, 1])
+def test_many_farewells_before_a_fatal_line_hide_no_complaint(stale_lines: int) -> None:
+    farewells = [*(f"INFO {line}" for line in loaded(20).splitlines()), "FATAL it has failed"]
+    logs = ([why, *farewells] for why in ("no route", "the lease went backwards"))
+    assert not are_one(*(crash_violation(0, 1, log, stale_lines=stale_lines) for log in logs))
