@@ -10,6 +10,6 @@
 
 To have `configure` ask the stores for the time would have left the keys that exist as they are, and it often runs where no store can be reached.
 
-**Cost.** One more command to take a host back. The refused worker's log names it.
+**Cost.** One more command to take a host back. The stores name it when they refuse the key.
 
 **Test.** `tests/farm/records/test_revoking.py::test_a_hosts_name_revokes_an_unused_key_that_a_fast_clock_has_dated`, and the test before it.
