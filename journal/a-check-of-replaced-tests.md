@@ -5,8 +5,8 @@ Thirty tests were deleted, turned round or loosened between 2683dbf and 8c64a323
 | What it was about | Its successor | Judgement |
 |---|---|---|
 | Three old machines are no copies, on five stores | `test_three_old_machines_that_come_back_together_count_as_no_copies` | Put back |
-| A campaign does not pass while its failing worker is cut off | `test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace` | **Laxer**: asserts the clean verdict first. No expected failure |
-| Four failed starts count against a build | `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row` | **Laxer, slightly**: they are forgiven if it then starts many times elsewhere. Safer than the old system, which failed the old test |
+| A campaign does not pass while its failing worker is cut off | `test_a_campaign_states_its_lost_run_and_fails_once_that_worker_brings_its_trace` | **Laxer**: asserts the clean verdict first. The old expected failure has since been put back beside it |
+| Four failed starts count against a build | `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row` | **Laxer, slightly**: they are forgiven if it then starts many times elsewhere. Safer than the old system, which failed the old test. That has since been put back, as the expected failure that it was |
 | A sound build passes after a shortage of CPU | `test_a_campaign_is_unjudged_if_its_machine_may_have_caused_a_failure_that_never_replays` | Not put back. Pins "unjudged", which is safe |
 | A moved bug is not called fixed | `test_a_bug_that_has_moved_beyond_what_is_tried_looks_fixed_and_the_verdict_allows_for_it`, `test_the_verdict_allows_for_a_counter_that_now_overflows_at_a_hundred` | **Laxer**: both demand "fixed" for a buggy build |
 | A reworded log, a hidden deadlock or a broken command is no fix | `tests/fixes/test_limits.py` | Broken command: as strict (inconclusive). The other two: **laxer**, they demand "fixed" |

@@ -88,16 +88,7 @@ def test_a_night_passes_with_a_stated_share_of_runs_that_were_lost_with_their_wo
 def test_a_night_that_loses_many_of_its_runs_does_not_pass(
     world: World, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Every fifth shift begins with a run that outlasts each machine on which it is made."""
     _make_runs(monkeypatch, run_s=35)
-    usual = StandinPerformer.perform
-
-    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        assert isinstance(task.work, Fuzz)
-        await asyncio.sleep(0 if task.work.campaign.seed % 5 else 200)
-        return await usual(self, task, permit)
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
     verdict = _night_on_spot_machines(world, with_notice=False).verdict
     assert verdict and verdict.exit_status == 3 and "too many" in " ".join(verdict.complaints)
 

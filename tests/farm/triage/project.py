@@ -39,7 +39,8 @@ def build(label: str, *causes: str, name: str = "sample") -> Target:
 
 def is_clean(verdict: JobVerdict) -> bool:
     """Whether no bug speaks against a night. These nights make no runs, so none passes."""
-    return not verdict.alarms and not any(" bug " in each for each in verdict.complaints)
+    doubts = (each for each in verdict.complaints if "has bug" in each or "a trigger" in each)
+    return not verdict.alarms and not any(doubts)
 
 
 class Project:

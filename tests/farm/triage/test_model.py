@@ -79,7 +79,9 @@ class Story:
 
     def _night(self, target: Target) -> None:
         project, before = self.project, self._bugs_in(target)
-        terms, may_lack_traces = project.recheck(target), bool(project.deleted)
+        deleted = (it for it in self.jobs if project.client.status(it).trace in project.deleted)
+        may_lack_traces = any(project.bug(it).state not in ("fixed", "unsorted") for it in deleted)
+        terms = project.recheck(target)
         night, checked = project.start(target, terms), self._bugs_in(target)
         meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
         self.step(meanwhile)
@@ -91,6 +93,7 @@ class Story:
             # Of a fixed bug, a night replays only the results and what has joined it since.
             if is_own and earlier.state not in ("fixed", "unsorted"):
                 self._check_any_fix(job, checked[job])
+                self._check_any_fix(job, project.bug(job))
                 is_muted = earlier.muted or checked[job].muted or project.bug(job).muted
                 # It has passed an earlier fix, which a split has put in force again.
                 is_gone = project.client.status(job).trace in project.deleted

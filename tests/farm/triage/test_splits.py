@@ -153,6 +153,13 @@ def test_a_run_that_is_searched_twice_counts_once() -> None:
     assert sum(bug.failures for bug in sorter.bugs(0.0)) == 2
 
 
+def _complaint_about(project: Project, job: str) -> str:
+    return (
+        f"The result of job {job} has a trigger that bug {project.bug(job).bug} lacked when it was "
+        "muted, so it may be another bug. Split it off, or mute the bug again."
+    )
+
+
 NO_SEARCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a search could tell")
 
 
@@ -162,8 +169,8 @@ def test_muting_a_bug_mutes_no_other_that_looks_just_like_it(
 ) -> None:
     common, _ = (project.fail(V1, "a1") for _ in range(2))
     project.client.edit(common, BugEdit(muted="it can wait"))
-    project.fail(V1, "a2", is_duplicate)
-    assert not is_clean(project.night(V1))
+    rare = project.fail(V1, "a2", is_duplicate)
+    assert _complaint_about(project, rare) in project.night(V1).complaints
 
 
 @pytest.mark.parametrize("muted", [1, 2])
@@ -183,12 +190,13 @@ def test_a_duplicate_that_two_bugs_explain_fails_no_night_once_both_are_muted(
 @pytest.mark.parametrize("step", ["a new build", "a merge that is undone"])
 def test_only_a_user_can_widen_a_mute(project: Project, step: str) -> None:
     project.client.edit(common := project.fail(V1, "a1"), BugEdit(muted="it can wait"))
-    project.fail(V1, "a2")
+    rare = project.fail(V1, "a2")
     if step == "a merge that is undone":
         project.client.edit(other := project.fail(V1, "b1"), BugEdit(muted="so can this"))
         project.client.merge(other, common)
         project.client.split(common, [])
-    assert not is_clean(project.night(build("v2", "a1", "a2") if step == "a new build" else V1))
+    verdict = project.night(build("v2", "a1", "a2") if step == "a new build" else V1)
+    assert _complaint_about(project, rare) in verdict.complaints
 
 
 def test_a_bug_that_is_merged_into_a_muted_one_is_muted_too(project: Project) -> None:
