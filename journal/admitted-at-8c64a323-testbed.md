@@ -35,18 +35,20 @@
 |---|---|
 | A short deadlock beside a paused peer, and two cases of a loading replica | Back as `test_a_short_deadlock_looks_like_a_wait_for_a_paused_peer` and `test_no_invariant_is_held_against_a_replica_that_greets_before_it_loads`. The third asked for a pass, which would pass its faulty look-alike too. `test_a_replica_that_is_still_loading_looks_like_one_that_is_late_to_claim_its_switches` asks for no verdict |
 | The ends of connections with much unread | They ask for no verdict, and no longer for a warning. What TCP would do [cannot be known](../docs/limits.md#the-end-of-a-connection-that-has-much-unread) |
-| The search of OVN's crash got 1,800 s | Not restored. It took 695 s on two cores, so 600 s would fail a search that is right. It has [a limit of 250 replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) instead |
+| The search of OVN's crash got 1,800 s | Not restored. It took 695 s on two cores. On four, 61 replays took 259 s, and a right search has needed over 118, so 600 s would fail now and then. It has [a limit of 250 replays](bugs/two-tests-of-real-searches-failed-now-and-then.md) instead |
 
 ## Runs on fresh seeds
 
-`winnow fuzz` at af5fe20a, each run on one core, with 10,000 to 50,000 events. No run lacked a verdict.
+`winnow fuzz` with the default faults, each run on one core, with up to 10,000 events, or 2,000 for routers. 16 seeds ran at e0915834, and 4 more at 20993334, as did the buggy builds with up to 50,000 events. No run lacked a verdict.
 
 | Sample | Correct build: clean runs | Their inputs | Buggy build: failing runs |
 |---|---|---|---|
-| Kestrel | 15 of 15 | 8,031 | 16 of 16 |
-| Osprey | 5 of 5 | 737 | 5 of 5 |
-| Gannet | 4 of 4 | 1,176 | 2 of 3 |
-| Heron | 7 of 7 | 3,011 | not run |
-| Plover | 16 of 16 | 4,471 | not run |
+| Kestrel | 20 of 20 | 13,318 | 5 of 5 |
+| Osprey | 20 of 20 | 2,984 | 5 of 5 |
+| Gannet | 20 of 20 | 2,159 | 5 of 5 |
+| Heron | 20 of 20 | 7,488 | not run |
+| Plover | 20 of 20 | 4,220 | 5 of 5 |
+| BIRD | 20 of 20 | 6,056 | none |
+| FRR | 20 of 20 | 4,400 | none |
 
 Faucet, which sends no barriers, failed 11 of 16 runs of 5,000 events on `ring:4` with `switch-reorder` at weight 3. So its targets keep that fault off. Without it, Faucet failed 3 of 16 on the same seeds, and 6 of 16 at 8c64a323. On 36 further seeds, that was 8 against 9. None of those failures was minimized.

@@ -342,10 +342,22 @@ def taking_turns(folder: Path, code: str, replicas: int = 3) -> Path:
     return target
 
 
+_HAS_NO_VERDICT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a wait for a replica that loads"
+)
+
+
 @pytest.mark.parametrize(
     ("takeover_s", "expected", "replicas"),
     # Of two replicas, the other may be waiting for its vote, which `startup` allows for.
-    [(10, 1, 3), (0, 0, 3), (100, 1, 2), (10, 4, 2), (0, 0, 2)],
+    [
+        (10, 1, 3),
+        (0, 0, 3),
+        (100, 1, 2),
+        (10, 4, 2),
+        (0, 0, 2),
+        pytest.param(10, 1, 2, marks=_HAS_NO_VERDICT),
+    ],
 )
 def test_an_old_leader_that_returns_as_a_standby_buys_a_slow_takeover_no_time(
     tmp_path: Path, takeover_s: int, expected: int, replicas: int
@@ -366,7 +378,9 @@ ONE_IS_LEFT = pytest.mark.parametrize(
 
 
 @ONE_IS_LEFT
-@pytest.mark.parametrize(("takes_s", "wanted"), [(10, 4), (100, 1)])
+@pytest.mark.parametrize(
+    ("takes_s", "wanted"), [(10, 4), (100, 1), pytest.param(10, 1, marks=_HAS_NO_VERDICT)]
+)
 def test_a_slow_takeover_counts_if_only_one_of_three_is_left_to_make_it(
     tmp_path: Path, others: list[object], takes_s: int, wanted: int
 ) -> None:
