@@ -8,7 +8,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 |---|---|---|
 | A result of Heron also failed on the correct build | Two causes are fixed: neither a move that a handover loses nor one that races with the one before counts as a hit, and no result holds such a race beside its true bug | [Handover](bugs/a-move-lost-in-a-handover.md), [race](bugs/two-moves-raced-in-a-result.md) |
 | A result can be of another bug, in silence | Impossible to rule out where all replays of two bugs end alike, and every result says so. Open for stronger faults. None in a new audit | [Audit](an-audit-of-110-results.md), `test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one` |
-| Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed. Every last line must come back, unless the controller is seen to live on after it | [Journal](bugs/a-complaint-was-known-by-its-sound.md) |
+| Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed: every last line must come back, unless the controller is seen to live on after it. Open after a stack, and for complaints that are marked INFO | [Journal](bugs/a-complaint-was-known-by-its-sound.md) |
 | A result is certified though a recorded word never came back | Fixed if that word has another length, or is in the build's files. Otherwise the bytes are those of one bug with a random word, and to refuse would leave every such bug uncertified, against promise V32. The result says what it assumed | `test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random` |
 | `verify` passes an old result that took two crashes for one | Fixed if the old name lacks the error that the replays show. Not if the two differ only in a plain line, which that version did not keep | [Journal](bugs/an-earlier-versions-false-result-was-kept.md) |
 | A result keeps a needless input, and calls it needed | Two causes of the false claim are fixed, and no result of the model makes it now. Keeping one is open: 13 of its 300 searches do, and say that they may have | [Journal](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md), `test_the_result_of_a_rare_bug_has_no_needless_input` |
@@ -30,7 +30,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 |---|---|---|
 | A harm may lie elsewhere if its diagnosis is the same, and random words are ignored | Restored for missed news. A harm of the same disagreement may still lie elsewhere, which is as safe. Random words are as above | [Journal](bugs/another-harm-counted-after-the-same-news.md) |
 | After one lone miss, two lone hits were enough | Restored in strength. A result on one machine has hit alone in two of two, three of four or three of five replays | `test_a_trace_that_has_missed_alone_must_hit_alone_as_often_as_a_batch_must` |
-| A trace could have a batch though under 35% of the replays with its inputs had hit | Restored, as a plain count. A trace that was shown to do better is exempt, as it was in the code of 2683dbf | [Journal](bugs/a-rare-bug-was-certified-by-luck.md) |
+| A trace could have a batch though under 35% of the replays with its inputs had hit | Restored as a plain count over the forms that have hit. One that was shown to do better is exempt. The code of 2683dbf was like that in both ways, but the promise is not, and so stays open | [Journal](bugs/a-rare-bug-was-certified-by-luck.md) |
 | Two weaker reasons than "no input can go" | The promise holds as it was worded, since each is another reason, and says what was shown | `docs/minimization.md` |
 | The sentence that a long replay strays no further than a short one was dropped | It stands in `docs/promises.md`, and the rule behind it in `docs/replay.md`. It was not measured again | [Figures](gated-replay.md) |
 

@@ -17,8 +17,13 @@ def test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch
     assert sum(map(bool, results)) <= len(results) / 6  # the chance that one batch passes
 
 
+@pytest.mark.parametrize(
+    "least_hits",
+    [1, pytest.param(0, marks=pytest.mark.xfail(reason="those are not counted", strict=True))],
+    ids=["of the forms that have hit", "of all forms"],
+)
 def test_a_rare_bug_gets_no_batch_while_under_35_percent_of_its_replays_have_hit(
-    monkeypatch: pytest.MonkeyPatch,
+    least_hits: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     shares, record = [], Search.record
 
@@ -27,7 +32,8 @@ def test_a_rare_bug_gets_no_batch_while_under_35_percent_of_its_replays_have_hit
         if isinstance(entry, Started) and entry.in_batch and entry.subsequence not in begun:
             begun.add(entry.subsequence)
             inputs = entry.subsequence.inputs
-            kin = [it for it in standings.values() if it.hits and it.subsequence.inputs == inputs]
+            forms = (it for it in standings.values() if it.subsequence.inputs == inputs)
+            kin = [it for it in forms if it.hits >= least_hits]
             shares.append(sum(it.hits for it in kin) / sum(it.hits + it.misses for it in kin))
         record(search, entry)
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.minimize.toy import cuts, make_target, winnow
+from tests.minimize.toy import cuts, failure, make_target, winnow
 from tests.testbed.processes.test_crash import crash
 from winnow import api
 from winnow.minimize.certificate import CertificateError, check_recorded_crash, verified
@@ -97,3 +97,11 @@ def test_a_complaint_before_a_long_shutdown_is_no_remark(tmp_path: Path) -> None
     replayer = Replayer(api.record(make_target(tmp_path, code), "ring:8", lines))
     other = replayer.attempt(Subsequence((1,), gaps=(Gap(END, 5.0),)))
     assert other.violation and other.outcome == "missed"
+
+
+def test_another_build_that_logs_one_more_line_still_has_the_crash(tmp_path: Path) -> None:
+    old, new = (
+        make_target(tmp_path / name, f"def react(switch): sys.exit({words!r})")
+        for name, words in (("old", "no route"), ("new", "the table is empty\nno route"))
+    )
+    assert winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]

@@ -291,3 +291,8 @@ def test_the_runs_that_prove_a_word_random_count_towards_the_budget(tmp_path: Pa
     starts.write_text("")
     _, found, _ = winnow("minimize", trace, "-o", tmp_path / "out", "--max-replays", 20)
     assert len(starts.read_text()) <= found["replays"] <= 20
+
+
+@pytest.mark.xfail(reason="the bytes are those of one bug", raises=AssertionError, strict=True)
+def test_a_fixed_word_that_never_comes_back_is_not_taken_for_a_random_one() -> None:
+    assert outcomes("cannot open config", worded("cannot open WORD", *NAMES)) == ["missed"]

@@ -36,10 +36,14 @@ class CrashRemarks:
         routine = set(words.said.split()).difference(map(digest_of, words.new_lines))
         self._known = routine.union((words.remarks or "").split())
         self._survived = {line for line in words.new_lines if digest_of(line) in self._known}
+        self.is_another_build = False  # which may log more than the recorded one did
         self._tries = Counter({inputs: _MOST_TRIES})
 
     def marked(self, seen: Violation, at_best: bool = False) -> Violation:
         """Notes the known remarks in a crash. `at_best`, all that it does not share are such."""
+        if self.is_another_build and (words := seen.witnesses[0].last_words):
+            lines = (*words.new_lines, *(words.folded or words).new_lines)
+            seen = with_remarks(seen, map(digest_of, lines))
         plain = with_remarks(seen, self._known).witnesses[0]
         unshared = unshared_lines(self._recorded.witnesses[0], plain)
         remarks = (line for line in unshared if at_best or self._is_survived(line))

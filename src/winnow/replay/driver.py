@@ -117,6 +117,7 @@ class Replayer:
         violation, remarks = trace.summary.violation, None
         if violation and violation.invariant == "crash":
             remarks = CrashRemarks(violation, self.planner.numbers, self._lived_through)
+            remarks.is_another_build = self._target != recorded
         self.noise = CrashNoise(violation, [it.content for it in recorded.files], remarks)
 
     def attempt(

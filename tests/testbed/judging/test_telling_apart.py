@@ -18,6 +18,7 @@ from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.crash_names import templates_between, with_noise
+from winnow.trace.crashes import without_last_words
 from winnow.trace.sameness import same_violation
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
@@ -264,6 +265,16 @@ def test_chatter_after_a_stack_makes_no_other_crash(endings: tuple[str, str]) ->
 @pytest.mark.xfail(reason="it reads like chatter", raises=AssertionError, strict=True)
 def test_a_complaint_after_a_caught_exception_is_told_from_that_exception_alone() -> None:
     assert not are_one(crash(python("f", "OSError\nno route")), crash(python("f", "OSError")))
+
+
+@pytest.mark.xfail(reason="they call themselves unimportant", raises=AssertionError, strict=True)
+def test_two_complaints_that_are_marked_info_before_a_farewell_are_two_crashes() -> None:
+    assert not are_one(*(crash(f"INFO no {it}\ngoodbye") for it in ("route", "lease")))
+
+
+@pytest.mark.xfail(reason="that version noted no plain line", raises=AssertionError, strict=True)
+def test_an_early_versions_plain_exit_is_told_from_another() -> None:
+    assert not are_one(without_last_words(crash("no route")), crash("the lease went backwards"))
 
 
 @pytest.mark.parametrize("stale_lines", [0, 1])
