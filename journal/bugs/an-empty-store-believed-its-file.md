@@ -8,6 +8,8 @@
 
 **Fix.** It enters nothing until a voter knows of it, or four have answered. Meanwhile it tells whoever asks that it has no record, so the stores of a new farm find each other.
 
+At first a caller could get that answer for ever, over a connection whose TLS handshake had outlasted the wait. A rerun of an earlier check showed a new farm that never looked whole. Each such answer now closes its connection.
+
 **Cost.** A new machine takes no handover before four voters run. No upload counts until then anyway.
 
-**Test.** `tests/farm/storage/ledger/test_changes_of_stores.py::test_an_empty_store_that_reaches_no_voter_enters_no_change_from_its_file`.
+**Test.** `tests/farm/storage/ledger/test_changes_of_stores.py::test_an_empty_store_that_reaches_no_voter_enters_no_change_from_its_file`, and the test after it.

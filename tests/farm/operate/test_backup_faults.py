@@ -412,20 +412,24 @@ def test_a_night_that_was_backed_up_as_it_ran_is_restored_with_the_runs_that_it_
         assert rig.client.night(job).coverage.runs >= runs_before
 
 
+@pytest.mark.parametrize(("empty", "unknown"), [(3, "store1"), (4, "store5")])
 async def test_a_farm_is_not_taken_for_unused_while_the_stores_with_its_jobs_are_away(
-    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, empty: int, unknown: str
 ) -> None:
+    def is_ready(report: calls.Report) -> bool:
+        return bool(report.head) or empty < access.quorum  # so few do not open their ledgers
+
     access, saved = rig.farm.config().store.access, tmp_path / "saved"
     await back_up(access, saved)
     await submit(rig, a_trace(0), "key")
     await rig.kill(*STORES)
-    rig.wipe(*STORES[:4])  # fewer would wait for a quorum, and show no ledger at all
-    rig.start(*STORES[:4])
+    rig.wipe(*STORES[:empty])
+    rig.start(*STORES[:empty])
     async with contextlib.aclosing(calls.Caller(access)) as caller, asyncio.timeout(60):
-        while sum(bool(each.head) for each in (await caller.reports(access.voters)).values()) < 4:
+        while sum(map(is_ready, (await caller.reports(access.voters)).values())) < empty:
             await asyncio.sleep(0.2)
     monkeypatch.setattr(backup, "PATIENCE_S", 2.0)
-    with pytest.raises(UnavailableError, match="store5 does not show"):
+    with pytest.raises(UnavailableError, match=f"{unknown} does not show"):
         await restore(access, saved, may_replace=False)
 
 

@@ -4,17 +4,23 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
+import ssl
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import httpx
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, until
 from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
 from winnow.farm.operate.backup import back_up
+from winnow.farm.operate.certificates import Authority
 from winnow.farm.operate.configure import LOOPBACK
 from winnow.farm.operate.local import Node
+from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.client import connect_blobs
@@ -113,6 +119,33 @@ async def test_an_empty_store_that_reaches_no_voter_enters_no_change_from_its_fi
     six.start(*{*six.stores} - {"store3"})
     reports = await six.wait_for(lambda report: report.is_serving, *six.stores[1:], timeout_s=60)
     assert {report.members for report in reports.values()} == {Members.of(before)}
+
+
+async def test_a_caller_that_connected_while_a_store_had_no_record_hears_it_later(six: Rig) -> None:
+    """Its TLS handshake ends only after that store has replaced its first server."""
+    await six.kill(*six.stores)
+    six.wipe(*six.stores)
+    config = six.farm.config()
+    config.issue_certificates(Authority.new())
+    config.save(six.farm.config_folder)
+    access, store = config.store.access, config.store.access.stores[0]
+    six.start(store.name)
+    async with contextlib.aclosing(Caller(access)) as caller, asyncio.timeout(120):
+        while not await caller.report(store):
+            await asyncio.sleep(0.1)
+        early = socket.create_connection((store.host, store.ledger_port), 30)
+        six.start(*six.stores[1:])
+        while not ((report := await caller.report(store)) and report.members.stores):
+            await asyncio.sleep(0.1)
+    tls = ssl.create_default_context(cadata=access.authority)
+    with contextlib.closing(HTTPSConnection(store.host, store.ledger_port, context=tls)) as line:
+        line.sock = tls.wrap_socket(early, server_hostname=store.host)
+        for _ in range(2):
+            line.request(
+                "POST", "/report", None, {"Authorization": f"Bearer {access.ledger_secret}"}
+            )
+            report = msgspec.msgpack.decode(line.getresponse().read(), type=Report)
+    assert report.members.stores
 
 
 @pytest.mark.parametrize("has_checksums", [True, False])

@@ -148,7 +148,13 @@ def _application_with_no_record(
             raise web.HTTPServiceUnavailable(text=f"{address.name} will not do: {reason}")
         return _answer(report)
 
+    async def hang_up(_: web.Request, response: web.StreamResponse) -> None:
+        """A connection outlives this server if it is still in its TLS handshake as that ends."""
+        response.force_close()
+        response.headers["Connection"] = "close"
+
     application = web.Application()
+    application.on_response_prepare.append(hang_up)
     application.router.add_route("*", "/{step}", answer)
     return application
 
