@@ -13,3 +13,5 @@ Promise S17 is that a farm works throughout an upgrade, unless the release says 
 Each of these would be code only for old nodes, and three of them would keep a bug that loses data. A stop loses nothing: `tests/farm/operate/test_upgrade.py` opens a farm of that release whole, with its open jobs.
 
 Between releases of one protocol the promise holds, as `test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing` shows.
+
+The test of the upgrade from 8c64a323 reserves four cores. Its two workers take a core each, beside the stores and coordinators. On two busy cores they rested for want of CPU, as they should, and the open jobs did not end within the test's 400 s.
