@@ -11,11 +11,11 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 | Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed: every last line must come back, unless the controller is seen to live on after it. Open after a stack, and for complaints that are marked INFO | [Journal](bugs/a-complaint-was-known-by-its-sound.md) |
 | A result is certified though a recorded word never came back | Fixed if that word has another length, or is in the build's files. Otherwise the bytes are those of one bug with a random word, and to refuse would leave every such bug uncertified, against promise V32. The result says what it assumed | `test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random` |
 | `verify` passes an old result that took two crashes for one | Fixed if the old name lacks the error that the replays show. Not if the two differ only in a plain line, which that version did not keep | [Journal](bugs/an-earlier-versions-false-result-was-kept.md) |
-| A result keeps a needless input, and calls it needed | Two causes of the false claim are fixed, and no result of the model makes it now. Keeping one is open: 13 of its 300 searches do, and say that they may have | [Journal](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md), `test_the_result_of_a_rare_bug_has_no_needless_input` |
+| A result keeps a needless input, and calls it needed | Two causes of the false claim are fixed, and no result of the model makes it now. Chance still can, within the stated one in a hundred. Keeping one is open: 13 of its 300 searches do, and say that they may have | [Journal](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md), `test_the_result_of_a_rare_bug_has_no_needless_input` |
 | Results on a large farm, or of a bug that comes every other time, can be far from minimal | Of 200 planted bugs that come every other time, 192 now get an exact result, and 6 a longer one. A trace whose batch has failed gets no second, so a longer one must stand in. Open for large farms, which were not tried | `test_a_flaky_bug_is_nearly_always_exact_and_its_rate_is_stated` |
 | At its time limit, a search certifies a trace of unknown rate | Not a wrong answer. A certificate promises three of five, which a finished search also gives to a bug that comes every other time. The result says how low its rate may be | `test_an_early_result_says_how_little_its_few_replays_show_of_its_rate` |
 | The rounds of a result that repeats are no independent tries | True, as Faucet showed again. No stated rate assumes it: a result counts whole replays, and first rounds apart. A page no longer says of such a result that timing does not matter | [Faucet](bugs/a-result-that-repeats-can-take-very-long-to-certify.md), `test_a_page_does_not_rule_timing_out_for_a_result_that_repeats` |
-| A result repeats, or is called random, though it could be made dependable | Open, with no new attempt. In the model, 6 of 92 dependable bugs get a result that repeats | `test_a_result_does_not_repeat_if_two_slight_cures_would_make_it_dependable` |
+| A result repeats, or is called random, though it could be made dependable | Open. In the model, 6 of 92 dependable bugs get a result that repeats. A far longer search for a cure made that 5, for 17% more replays, and was not kept | `test_a_result_does_not_repeat_if_two_slight_cures_would_make_it_dependable` |
 | A race's rate depends on the machine's load | No fix is possible, since the user's machine is unknown. A result states counts, and under what load | `docs/guarantees.md` |
 | Bugs that hang on timers seldom come back | Open after earlier attempts. The answer is no result | [Journal](bugs/races-between-timers-seldom-replay.md) |
 | A replayed election goes to the wrong replica | Open after earlier attempts. It only lowers a rate. Its two expected failures are now strict, and try ten times to rule luck out | [Journal](bugs/a-rival-won-a-slow-election.md) |

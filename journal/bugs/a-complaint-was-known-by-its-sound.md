@@ -18,6 +18,6 @@ An independent attempt to break the fix found four more cases, which are mended.
 
 **Cost.** A remark that is never made again loses its crash the result. An input that only adds a line to the crash stays in the result, as does one whose line a buffer has held back until the exit. A random word in a harmless line takes the 8 runs that any random word does. `winnow verify` refuses a stored result whose replays have other last lines than its recording, since that version looked for no remarks. Every other command still takes such a result.
 
-**Measured.** A toy with four styles of log, and a warning at 3% of its events, was fuzzed on seeds 93000 to 93007. All 8 crashes were certified with as few inputs as before the fix, in 330 replays before it and 369 after it. With that warning at 12% of its events, all of 19 were, in 25 to 251 replays each, and 113 of 114 later replays hit. The tests of Faucet's and OVN's real crashes still pass.
+**Measured.** A toy with four styles of log, and a warning at 3% of its events, was fuzzed on seeds 93000 to 93007. All 8 crashes were certified with as few inputs as before the fix, in 330 replays before it and 369 after it. All 16 of seeds 93100 to 93115 were certified too. Before the later mends, and with that warning at 12% of its events, all of 19 were certified, in 25 to 251 replays each, and 113 of 114 later replays hit. The tests of Faucet's and OVN's real crashes still pass.
 
 **Test.** `tests/replay/test_crash_remarks.py`, and three tests of `test_telling_apart.py` that were expected to fail. The tests of harmless lines now supply the evidence, and four with a random word have moved to `test_noise_that_looks_like_a_complaint_makes_no_other_crash`.
