@@ -12,3 +12,7 @@
 The waits are alike, and the replays take about a sixth more CPU. Two searches changed much: `stale-retirement` went from 74 replays to between 186 and 245, and `spent-guards` from 130 to between 64 and 90.
 
 The search is not the cause for `stale-retirement`, as far as one recording shows. On the same trace, 8c64a323 and 3cb07e16 took 58 and 59 replays with two slots, and 55 and 60 with three slots that grew to twenty. Recordings of one seed differ, in their number of inputs and in how many guesses miss: four more took 52 to 76 replays. The dear recording was not kept, and none as dear came again, so what it had is not known.
+
+## True fixes
+
+`python -m bench.false_fixes judge --changes true` ran on seven new results of Kestrel and Heron that 8c64a323 had made, once for each commit in turns, on two shared cores. Both 8c64a323 and c906731c called all seven fixed. The other twelve bugs were not run, for lack of time.
