@@ -8,6 +8,6 @@
 
 **Fix.** Builds with equal `files` share one folder. Otherwise links go both ways, and go with their files. A log is read on by the same reader. A failure gets no verdict if an input has written a file that the old build could not see in time, and a run does not pass if `prepare` has made a program. To mount each build's files into one folder was rejected: `sed -i` then fails, and namespaces may be denied.
 
-**What failed.** An independent attempt to break that fix wrote a shared file by renaming, which replaced its link. That now takes a failure's verdict too. And a `settings.py` in a state folder was taken for a program, which a script there no longer is.
+**What failed.** An independent attempt to break that fix wrote a shared file by renaming, which replaced its link. That now takes the verdict of a crash of the build with the stale file. To doubt every failure beside such a file, or beside a new one, was undone: any log excused a real crash. The rest is open, as `test_the_old_build_sees_a_file_that_the_new_one_has_just_made` shows. And a `settings.py` in a state folder was taken for a program, which a script there no longer is.
 
 **Test.** The last tests but one of `tests/testbed/faults/test_upgrades.py`, from `test_a_file_that_the_old_build_has_removed_is_gone_for_the_new_one` on.

@@ -441,6 +441,7 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
     [
         ("[].pop()", "the main thread of replica 0 may have died"),
         ("try: [].pop()\n    except KeyboardInterrupt: pass", "may have died"),
+        ("try: json.loads('')\n    except ValueError: traceback.print_exc()", "clean"),
         ("try: [].pop()\n    except OSError: pass", "may have died"),
         ("try: [].pop()\n    except Exception: raise", "may have died"),
         ("try: [].pop()\n    except IndexError: traceback.print_exc()", "clean"),
@@ -449,6 +450,7 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
     ids=[
         "dies",
         "dies in a try",
+        "catches a subclass",
         "catches others",
         "raises again",
         "catches",

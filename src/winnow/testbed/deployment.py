@@ -296,8 +296,10 @@ class Deployment:
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
-        is_mixed = len({each.build is self.target for each in self.supervisor.members}) > 1
-        of_files = self.full_disks.doubt or self.workspace.folders.doubt(is_mixed)
+        crashed = [
+            it.own_context.folder for it in self.supervisor.members if it.id in self._crashed
+        ]
+        of_files = self.full_disks.doubt or self.workspace.folders.doubt(crashed)
         if why := self.proxy.why_to_blame() or self.network.why_unfaithful or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 

@@ -179,6 +179,20 @@ def test_no_build_is_blamed_once_a_rename_has_given_each_its_own_file(tmp_path: 
     kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
     with pytest.raises(ControllerError, match='has written "epoch"'):
         run(tmp_path, target, UPGRADE, SETTLE, kill)
+    assert verdict_of(run(tmp_path, target, UPGRADE, SETTLE, kill | {"replica": 0})) == "crash"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is linked only before a command")
+def test_the_old_build_sees_a_file_that_the_new_one_has_just_made(tmp_path: Path) -> None:
+    old = patched(
+        router(),
+        "note_port(switch, body[8:])",
+        "note_port(switch, body[8:]); assert os.access('a', 0)",
+    )
+    new = patched(router(), "HABITS = ", "Path('a').touch(); HABITS = ")
+    target = upgraded_from(replace(old, replicas=2), replace(new, replicas=2))
+    lines = UPGRADE, SETTLE, {"do": "link-down", "a": 1, "b": 2}
+    assert verdict_of(run(tmp_path, target, *lines)) == "clean"
 
 
 def test_the_fuzzer_owes_an_upgrade_of_every_process() -> None:

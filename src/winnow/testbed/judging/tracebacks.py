@@ -103,22 +103,32 @@ def _begins_at(pid: int, frame: re.Match[str]) -> bool:
 
 def _catches(pid: int, frame: re.Match[str], error: str) -> bool:
     """Whether the frame's line has a handler that takes this error, and does not raise again."""
-    kinds = {
-        error,
-        *(it.__name__ for it in getattr(getattr(builtins, error, Exception), "__mro__", ())),
-    }
+    if frame["function"] == "<lambda>":
+        return False  # a `try` round its line belongs to another frame
     with suppress(OSError, SyntaxError, ValueError, RecursionError, MemoryError):
         if not (path := Path(f"/proc/{pid}/root/{frame['file']}")).is_file():
             return False
         for node in ast.walk(ast.parse(path.read_bytes())):
             if isinstance(node, ast.Try) and _is_in_the_body(int(frame["line"]), node):
                 for handler in node.handlers:
-                    caught = (
-                        re.findall(r"\w+", ast.unparse(handler.type)) if handler.type else kinds
-                    )
                     raises = any(isinstance(each, ast.Raise) for each in handler.body)
-                    if not (raises or kinds.isdisjoint(caught)):
+                    if not raises and _may_take(handler, error):
                         return True
+    return False
+
+
+def _may_take(handler: ast.ExceptHandler, error: str) -> bool:
+    """Only of Python's own exceptions is it known which are kinds of which."""
+    raised = getattr(builtins, error, None)
+    for name in re.findall(r"[\w.]+", ast.unparse(handler.type) if handler.type else "Exception"):
+        if not isinstance(caught := getattr(builtins, name, None), type):
+            return True
+        if (
+            issubclass(raised, caught)
+            if isinstance(raised, type)
+            else issubclass(caught, Exception)
+        ):
+            return True
     return False
 
 

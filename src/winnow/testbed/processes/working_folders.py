@@ -6,7 +6,7 @@ that is not enough, the run gets no verdict.
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -46,7 +46,6 @@ class WorkingFolders:
                 self._prepared_program = path.name
 
     def note_upgrade(self) -> None:
-        self._missed = self._missed or self._replaced_link()
         self.share()
         if self._prepared_program:
             self.why_old_code_runs = (
@@ -56,7 +55,7 @@ class WorkingFolders:
 
     def share(self) -> None:
         for link, path in list(self._links.items()):
-            if not link.is_symlink() or not os.path.lexists(path):
+            if not (os.path.lexists(link) and os.path.lexists(path)):
                 del self._links[link]
                 if link.is_symlink():
                     link.unlink(missing_ok=True)
@@ -103,19 +102,17 @@ class WorkingFolders:
         changes = () if before is None else before.items() ^ self._versions().items()
         return self._missed or min((path.name for path, _ in changes), default="")
 
-    def _replaced_link(self) -> str:
-        """Names a file of which each build now has its own, as after a write by renaming."""
-        return next((it.name for it in self._links if it.exists() and not it.is_symlink()), "")
-
-    def _unshared_file(self) -> str:
-        made = {*self._entries_of(self.old), *self._entries_of(self._new)} - self._shipped
-        return min((each.name for each in made - {*self._links.values()}), default="")
-
-    def doubt(self, are_both_running: bool) -> str:
-        """Says so if a build may have failed only because it has a folder of its own."""
-        name = self._missed_file()
-        if are_both_running:
-            name = name or self._replaced_link() or self._unshared_file()
+    def doubt(self, of_the_crashed: Collection[Path]) -> str:
+        """Says so if a build may have failed only because it has a folder of its own. It takes the
+        folders of the crashed processes, where a file is stale if a rename has replaced its link.
+        """
+        stale = (
+            path.name
+            for link, path in self._links.items()
+            if link.exists() and not link.is_symlink()
+            if (self.old if self.old in path.parents else self._new) in of_the_crashed
+        )
+        name = self._missed_file() or next(stale, "")
         return name and (
             f'something has written "{name}" in one build\'s {{here}}, where the other did not see '
             "it in time (keep that file in {state_dir})"
