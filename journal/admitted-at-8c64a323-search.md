@@ -8,7 +8,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 |---|---|---|
 | A result of Heron also failed on the correct build | Two causes are fixed: neither a move that a handover loses nor one that races with the one before counts as a hit, and no result holds such a race beside its true bug | [Handover](bugs/a-move-lost-in-a-handover.md), [race](bugs/two-moves-raced-in-a-result.md) |
 | A result can be of another bug, in silence | Impossible to rule out where all replays of two bugs end alike, and every result says so. Open for stronger faults. None in a new audit | [Audit](an-audit-of-110-results.md), `test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one` |
-| Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed: every last line must come back, unless the controller is seen to live on after it. Open after a stack, and for complaints that are marked INFO | [Journal](bugs/a-complaint-was-known-by-its-sound.md) |
+| Two crashes are one if only one has the complaint before a common last line, or if 8 KiB follow it | Fixed: every last line must come back, unless the controller is seen to live on after it. Open after a stack, if an input came during the shutdown, and for complaints that are marked INFO | [Journal](bugs/a-complaint-was-known-by-its-sound.md) |
 | A result is certified though a recorded word never came back | Fixed if that word has another length, or is in the build's files. Otherwise the bytes are those of one bug with a random word, and to refuse would leave every such bug uncertified, against promise V32. The result says what it assumed | `test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_for_random` |
 | `verify` passes an old result that took two crashes for one | Fixed if the old name lacks the error that the replays show. Not if the two differ only in a plain line, which that version did not keep | [Journal](bugs/an-earlier-versions-false-result-was-kept.md) |
 | A result keeps a needless input, and calls it needed | Two causes of the false claim are fixed, and no result of the model makes it now. Chance still can, within the stated one in a hundred. Keeping one is open: 13 of its 300 searches do, and say that they may have | [Journal](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md), `test_the_result_of_a_rare_bug_has_no_needless_input` |

@@ -10,9 +10,11 @@
 
 A trace from before 2683dbf may have noted nothing of a plain exit but its status. Its result now says that it may be of another bug.
 
-An independent attempt to break the fix found four more cases, which are mended. Over twelve farewells before a fatal line hid the complaint. A wait of `grace` alone took a complaint before a slow shutdown for a remark. A complaint was overlooked if an input came during the shutdown, so a line that was said only once among the last twelve now counts wherever the inputs fell. A remark was lost if its request's id happened to have no digit.
+An independent attempt to break the fix found three more cases, which are mended. Over twelve farewells before a fatal line hid the complaint. A wait of `grace` alone took a complaint before a slow shutdown for a remark. A remark was lost if its request's id happened to have no digit.
 
-**Undone after a stack.** The same attempt lost a sure traceback to a shutdown that logged each pending task. No run lives through such lines, so the earlier rule holds there: two crashes differ only if each has a line of its own. Another build may also add lines, or a bug that is still there would only be inconclusive.
+**Undone after a stack.** The same attempt lost a sure traceback to a shutdown that logged each pending task. No run lives through such lines, so the earlier rule holds there: two crashes differ only if each has a line of its own, or a recorded error is missing. Another build may also add lines, or a bug that is still there would only be inconclusive.
+
+**Still open.** A complaint is overlooked if an input came during the shutdown. To ask for every line that was said only once among the last twelve cured that. It was undone, since a chance warning or a changed banner at the start then lost sure crashes.
 
 **What was not chosen.** To excuse a line that a replay of the whole trace lacks. That replay may itself have met the other crash.
 

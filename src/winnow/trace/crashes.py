@@ -197,12 +197,11 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
 
 
 def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> LastWords:
-    """Adds a new line for each of the last entries whose name leaves some of its words out. It
-    also adds those that were said only once, since an input may have come during the shutdown.
-    """
+    """Adds a new line for each of the last entries whose name leaves some of its words out."""
     entries = _entries_of(log)[: -_MOST_LINES_REMEMBERED - 1 : -1] if words.said else []
     details = {each.at: detail for each in entries if (detail := each.detail)}
-    times_said = Counter(each.name for each in entries)
+    if not details:
+        return words
     stale = {detail for at, detail in details.items() if at < stale_lines}
     new_lines = list(words.new_lines)
     telling = [
@@ -211,12 +210,8 @@ def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> Last
     for entry in telling[:_ENTRIES_SEARCHED]:
         if entry.at in details and details[entry.at] not in stale:
             new_lines.append(details[entry.at])
-        if entry.at < stale_lines and times_said[entry.name] == 1:
-            new_lines += filter(None, (entry.name, entry.detail))
         if entry.function and not entry.is_wrapper:
             break
-    if not details and len(new_lines) == len(words.new_lines):
-        return words
     remembered = [*dict.fromkeys(details.values())][:_LEAST_LINES_REMEMBERED]
     said = " ".join([words.said, *map(digest_of, remembered)])
     loose = words.loose_lines if words.new_lines else tuple(new_lines[:1])
@@ -430,7 +425,7 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
     if _has_fresh_stack(old) and _has_fresh_stack(new):
         # What follows a stack is mostly the chatter of a shutdown, which no run can live through.
         lacking, added = _unlike_chatter(lacking, old, new), _unlike_chatter(added, new, old)
-        return lacking + added if lacking and added else []
+        return lacking + added if lacking and added else [*filter(_ERROR.search, lacking)]
     for old, new in others:
         if news(new, old):
             lacking += news(old, new)

@@ -245,6 +245,7 @@ def test_a_stored_name_that_lacks_the_further_words_still_comes_back() -> None:
     assert not are_one(seen, judged("ERROR:of13:journal is corrupt\n", "ERROR"))
 
 
+@pytest.mark.xfail(reason="it reads like an old remark", raises=AssertionError, strict=True)
 def test_a_complaint_counts_though_an_input_came_during_the_shutdown() -> None:
     recorded = crash_violation(0, 1, ["no route", "goodbye"], stale_lines=1)
     assert are_one(recorded, crash("no route\ngoodbye")) and not are_one(recorded, crash("goodbye"))
@@ -277,8 +278,17 @@ def test_an_early_versions_plain_exit_is_told_from_another() -> None:
     assert not are_one(without_last_words(crash("no route")), crash("the lease went backwards"))
 
 
-@pytest.mark.parametrize("stale_lines", [0, 1])
-def test_many_farewells_before_a_fatal_line_hide_no_complaint(stale_lines: int) -> None:
+def test_many_farewells_before_a_fatal_line_hide_no_complaint() -> None:
     farewells = [*(f"INFO {line}" for line in loaded(20).splitlines()), "FATAL it has failed"]
     logs = ([why, *farewells] for why in ("no route", "the lease went backwards"))
-    assert not are_one(*(crash_violation(0, 1, log, stale_lines=stale_lines) for log in logs))
+    assert not are_one(*(crash_violation(0, 1, log) for log in logs))
+
+
+def test_a_line_from_before_the_last_inputs_need_not_come_back() -> None:
+    recorded = crash_violation(0, 1, ["the disk is slow", "FATAL no route"], stale_lines=1)
+    assert are_one(recorded, crash("FATAL no route"))
+
+
+def test_an_error_after_a_caught_exception_must_come_back() -> None:
+    logs = (python("f", f"OSError\n{it}goodbye") for it in ("ERROR no route\n", ""))
+    assert not are_one(*map(crash, logs))

@@ -166,7 +166,6 @@ def test_one_crash_is_known_in_other_words(one: str, other: str) -> None:
 def test_only_words_from_before_the_latest_inputs_may_fail_to_come_back() -> None:
     log = ["FATAL: no route"]
     silent, stale = crash(""), crash_violation(0, 1, log, stale_lines=1)
-    silent = with_remarks(silent, map(digest_of, log))
     assert same_violation(stale, silent) and same_violation(stale, crash(*log))
     assert not same_violation(crash(*log), silent)
     assert not same_violation(stale, crash("FATAL: no leader"))
