@@ -543,6 +543,13 @@ def test_a_socket_that_nobody_tries_to_reach_excuses_no_crash(tmp_path: Path, na
     assert Replayer(trace).attempt(real_time=True).cause is not Reason.UNCONFIRMED
 
 
+@pytest.mark.xfail(strict=True, raises=ControllerError, reason="only a count of datagrams is seen")
+def test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash(tmp_path: Path) -> None:
+    listens, sends = _UNCARRIED["multicast"]
+    target = _calling_a_helper(listens, sends.replace("7000", "7001"), after_s=0)
+    assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "crash"
+
+
 @pytest.mark.parametrize("harm", ["os._exit(1)", "print('Task exception was never retrieved')"])
 def test_replicas_that_all_fail_for_lack_of_ipv6_are_not_blamed(tmp_path: Path, harm: str) -> None:
     listens = "me = int(os.environ['ME'])"
