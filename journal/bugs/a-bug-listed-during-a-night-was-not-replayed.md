@@ -8,7 +8,7 @@
 
 **Fix.** It notes them at the end too. A bug is due if it has been open at any time since the night began. A clean replay covers only the parts that the bug had then, so a later merge, return or road makes it due again. `winnow night` looks for such bugs every 30 s and once after the end, replays them, and repeats its request with what it has found. It records no check of them, since a clean replay on an older build is no fix.
 
-An independent attempt to break the first fix showed that a new road was not replayed, and that the repeated request let a mute acquit a night that had failed. Such a night now gets no further request.
+An independent attempt to break the first fix showed that a new road was not replayed, and that the repeated request let a mute acquit a night that had failed. Such a night now gets no further request. A second attempt showed that a road must count also if it is of an old build, and leaves the bug fixed.
 
 **Cost, and what is left.** A night whose command has been stopped is unjudged if such a bug turns up, until the command is run again. If the replays end after the night, the webhook is told "unjudged" first.
 

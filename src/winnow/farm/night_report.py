@@ -107,15 +107,16 @@ def _without_muted_duplicates(
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
-    """The bugs of a night's project that have been open since it began, and of which nothing has
-    shown whether its build has them.
+    """The bugs of a night's project that have been open since it began, or have grown since their
+    replays, and of which nothing has shown whether its build has them.
     """
     assert night.night is not None
     present, absent = {*map(sorter.resolve, night.night.terms.present)}, {*night.night.terms.absent}
 
     def is_undecided(bug: Bug) -> bool:
         was_open = bug.state != "fixed" or (bug.fixed_unix_s or 0) > night.submitted_unix_s
-        is_due = was_open and bug.state != "unsorted" and bug.is_of(night.target)
+        is_ours = bug.state != "unsorted" and bug.is_of(night.target)
+        is_due = is_ours and (was_open or bug.bug in absent)
         is_told = bug.bug in present or absent.issuperset(bug.parts)
         return is_due and not is_told and not sorter.was_seen_in(bug.bug, night.build)
 

@@ -126,6 +126,25 @@ def test_a_run_is_made_again_though_its_worker_and_its_coordinator_are_lost_at_o
     world.run(story())
 
 
+def test_a_run_that_began_while_its_coordinator_was_paused_is_made_again(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        night = await _start(world, SHORT)
+        await asyncio.sleep(120.1 - world.now_s)
+        world.coordinators.pop(0).machine.is_dead = True
+        world.coordinators.append(world.new_coordinator())
+        await asyncio.sleep(10.2)
+        world.coordinators[1].machine.is_paused = True
+        await asyncio.sleep(20)
+        world.coordinators[1].machine.resume()
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.begun.keys() == runs.ended.keys()
+
+    world.run(story())
+
+
 def test_a_night_waits_for_the_runs_of_a_coordinator_that_was_lost_near_its_end(
     world: World, runs: Runs
 ) -> None:

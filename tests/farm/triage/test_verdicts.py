@@ -91,6 +91,20 @@ def test_a_road_that_joins_a_bug_after_its_clean_replays_must_be_replayed_too(
     assert not is_clean(verdict) and bool(verdict.alarms) == is_replayed
 
 
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_an_old_builds_road_that_joins_a_fixed_bug_during_a_night_must_be_replayed(
+    project: Project, is_replayed: bool
+) -> None:
+    project.fail(old := build("v1", "a1", "a2"), "a1")
+    known = KnownBugs(project.client, tonight := build("v2", "a2"), "tonight")
+    night = project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    assert project.bug(project.fail(old, "a2")).state == "fixed"
+    if is_replayed:
+        project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    verdict = project.end(night)
+    assert not is_clean(verdict) and bool(verdict.alarms) == is_replayed
+
+
 def test_the_command_has_no_night_judged_anew_that_has_failed(project: Project) -> None:
     night = project.client.status(project.start(V1, NightTerms()))
     ended = replace(night, state="done", verdict=JobVerdict("unjudged", 3))

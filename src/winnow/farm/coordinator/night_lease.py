@@ -35,6 +35,7 @@ REPORT_AFTER_S = (2.0, 30.0)
 _SLACK = 1.25  # times an even part of the farm's workers, for which a lease may have shifts
 _MOST_SHIFTS_IN_A_REPORT = 100
 _SHORTEST_STALL_S = 5.0
+_UNHEARD_FOR_S = 10.0  # a worker fuzzes on for nearly so long once its coordinator is silent
 
 
 class NightLease:
@@ -93,7 +94,7 @@ class NightLease:
         """Stops every shift, as a coordinator must that cannot save what they report."""
         if run := self._run:
             account = summed([self._earlier, run.account()])
-            self._earlier = cut_off(account, COORDINATOR_LOST, run.runs_under_way(0))
+            self._earlier = cut_off(account, COORDINATOR_LOST, run.runs_under_way(_UNHEARD_FOR_S))
             self._take_what_has_ended(run)
             self._run = None
             self._farm.dispatcher.drop(run)

@@ -59,7 +59,7 @@ class Recheck(Struct, frozen=True):
     bug: Bug  # as it is afterwards
     finding: Literal["gone", "back", "still-there", "still-fixed", "inconclusive"]
     reason: str
-    parts: tuple[str, ...] = ()  # those that the bug had before it was replayed
+    parts: tuple[str, ...] = ()  # those of the bug's that were replayed
 
 
 class Origin(Struct, frozen=True):
@@ -98,14 +98,17 @@ class KnownBugs:
                 found = (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
             except BadInputError as error:  # such as a trace that is gone
                 found = Recheck(bug, "inconclusive", str(error))
-            return found and replace(found, parts=bug.parts)
+            # The check itself may have split roads off. Any that came meanwhile it has not covered.
+            covered = found.bug if found and found.bug.shapes < bug.shapes else bug
+            return found and replace(found, parts=covered.parts)
 
         # A check may split a bug, and others may be listed while it runs.
         rechecks, handled = list[Recheck](), {*self._handled}
         while unhandled := [it for it in self._bugs() if not handled.issuperset(it.parts)]:
             due = [bug for bug in unhandled if not self._is_known_in_it(bug)]
-            rechecks += filter(None, _for_each(due, recheck, deadline_s))
-            handled.update(part for bug in unhandled for part in bug.parts)
+            rechecks += (made := [*filter(None, _for_each(due, recheck, deadline_s))])
+            covered = {each.parts[0]: each.parts for each in made}
+            handled.update(part for bug in unhandled for part in covered.get(bug.bug, bug.parts))
         self._handled, self._has_begun = handled, True
         return rechecks
 

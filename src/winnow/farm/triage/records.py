@@ -138,8 +138,8 @@ class Bug(Struct, frozen=True, kw_only=True):
     @property
     def parts(self) -> tuple[str, ...]:
         """The ids of what a check of it covers. A later merge, return or road adds one."""
-        roads = () if self.state == "fixed" else range(1, self.shapes)
-        return self.bug, *self.merged, *self.returns, *(f"{self.bug}-{it}" for it in roads)
+        roads = [f"{self.bug}-{self.shapes}"] if self.shapes > 1 else []
+        return self.bug, *self.merged, *self.returns, *roads
 
     @property
     def name(self) -> str:

@@ -138,9 +138,10 @@ class NightRun(JobRun):
     def runs_under_way(self, within_s: float) -> Iterator[LostRun]:
         """Yields what each shift would owe if it were lost at some moment in that time."""
         left_s = max(self.night.fuzz_until_unix_s - self._farm_time(), 0)
-        for shift in (*self._at_work.values(), *(self._waiting if within_s else ())):
+        for shift in (*self._at_work.values(), *self._waiting):
             if not shift.is_taken_over:
-                lost = shift.run_lost_at(self._now_s + min(within_s, left_s))
+                more_s = min(within_s, left_s) if shift in self._waiting else within_s
+                lost = shift.run_lost_at(self._now_s + more_s)
                 yield replace(lost, number=lost.number + bool(shift.owed), has_followers=True)
 
     def next_shifts(self, slots: int, within_s: float, seconds: float) -> list[LostRun]:
