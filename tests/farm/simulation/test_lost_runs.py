@@ -1,6 +1,7 @@
 """A run that is lost with its worker may have failed, so no night passes without it."""
 
 import asyncio
+import random
 from collections import Counter
 
 import pytest
@@ -126,19 +127,27 @@ def test_a_run_is_made_again_though_its_worker_and_its_coordinator_are_lost_at_o
     world.run(story())
 
 
+@pytest.mark.parametrize("seed", [2, 5, 6])
 def test_a_run_that_began_while_its_coordinator_was_paused_is_made_again(
-    world: World, runs: Runs
+    world: World, runs: Runs, seed: int
 ) -> None:
+    chance = random.Random(seed)
+
     async def story() -> None:
         await world.start(coordinators=3, workers=4)
         night = await _start(world, SHORT)
-        await asyncio.sleep(120.1 - world.now_s)
-        world.coordinators.pop(0).machine.is_dead = True
-        world.coordinators.append(world.new_coordinator())
-        await asyncio.sleep(10.2)
-        world.coordinators[1].machine.is_paused = True
-        await asyncio.sleep(20)
-        world.coordinators[1].machine.resume()
+        await asyncio.sleep(chance.uniform(60, 130))
+        for fault in chance.sample(["restart", "pause", "kill"], 3):
+            await asyncio.sleep(chance.uniform(1, 15))
+            victim = chance.choice(world.coordinators)
+            if fault == "pause":
+                victim.machine.is_paused = True
+                await asyncio.sleep(20)
+                victim.machine.resume()
+            else:
+                victim.machine.is_dead = True
+                world.coordinators.remove(victim)
+                world.coordinators += [world.new_coordinator()] if fault == "restart" else []
         assert (await _verdict_on(world, night)).name == "passed"
         assert runs.begun.keys() == runs.ended.keys()
 
