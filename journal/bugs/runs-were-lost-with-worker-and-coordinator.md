@@ -6,7 +6,7 @@
 
 **Cause.** Only the coordinator knew which runs were under way.
 
-**Fix.** Each report of a lease names the runs that may be made before its next one: the rest of each shift for 31 s, and the first 3 s of each shift that may begin. If no further report comes, all those are owed, and the night's home makes them again. A coordinator that gives its workers up, as after a pause, owes 10 s more than it has heard of. To log each run instead would take a write for each.
+**Fix.** Each report of a lease names the runs that may be made before its next one: the rest of each shift for 31 s, and the first 3 s of each shift that may begin. If no further report comes, all those are owed, and the night's home makes them again. A coordinator that gives its workers up, as after a pause, owes 10 s more of every shift than it has heard of, also of one whose worker it has just written off. To log each run instead would take a write for each.
 
 The 15% count every lost run again, as at 8c64a323. To leave out those that were made again was not as safe: a second run is only like the first, so a build that often brings its machine down could have passed. `test_a_night_that_loses_many_of_its_runs_does_not_pass` has its old workload back.
 
