@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable
@@ -92,6 +93,7 @@ class Load:
         self.receiver = Receiver(access.webhook, recorder, random.Random(seed))
         self._guests = itertools.count()  # numbers the clients that a plot brings in
         self.split_bugs: list[str] = []
+        self.editing = threading.Lock()  # one client at a time may set and read bugs' notes
         self._look_alikes: list[str] = []  # in a flood, jobs of its one target
 
     def start(self) -> None:
@@ -305,11 +307,12 @@ class Load:
             if bugs := client.list_bugs().bugs:
                 bug = client.rng.choice(sorted(bugs)[:8])
                 notes = [note for note in NOTES if note != "muted" or int(bug, 16) % 4 == 0]
-                client.follow(bug)
-                self._rhythm.insist(
-                    client, partial(client.edit, bug, client.rng.choice(notes), key)
-                )
-                client.follow(bug)
+                with self.editing:
+                    client.follow(bug)
+                    self._rhythm.insist(
+                        client, partial(client.edit, bug, client.rng.choice(notes), key)
+                    )
+                    client.follow(bug)
             self._is_over.wait(client.rng.uniform(0, 3))
 
     def _store_builds(self, client: Client) -> None:

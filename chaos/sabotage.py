@@ -267,8 +267,9 @@ SABOTAGES = {
     ),
     "news-is-posted-only-once": Sabotage(
         "bugs-are-announced",
-        _CALM * 4,
+        ("fail-after-a-fix",),  # which lasts until a bug is listed, however slow the machine is
         (Edit("farm/triage/webhook.py", "return not complaint", "return True"),),
+        "--nights",
     ),
     "the-list-of-jobs-crashes": Sabotage(
         "answers-are-documented",
