@@ -12,7 +12,7 @@ A certificate's replay may also be compared with a single hit, but must then tak
 
 The first form of that fix forgot a machine after five minutes, and then stopped the third try too. So a task that takes longer on any machine never ended. The third try is now always waited for.
 
-**Cost.** A task that is far slower than all before it, on any machine, is begun three times. That wastes 24 s, or six times the longest earlier task. An installation goes on meanwhile. The stated rate of a certificate with four stopped replays leaves the fourth out.
+**Cost.** A task that is far slower than all before it, on any machine, is begun three times. That wastes 24 s, or six times the longest earlier task. An installation goes on meanwhile. Five hits of nine starts can now certify, and the stated rate is then five of eight. That takes four hung replays on two machines, and five hits with no miss. A controller that hangs at random on every machine does that in under 15% of its batches whatever its rate, and far more seldom on five machines.
 
 **What is left.** A hung replay whose like take over 10 s is waited for three times as long, since until then it looks like a slow one. On a farm of three machines, no machine can be spared. The job's status names the worker in both cases.
 

@@ -3,6 +3,7 @@
 Five go on with one lost. With two lost they wait, and lose nothing.
 """
 
+import asyncio
 import os
 import signal
 from functools import partial
@@ -160,3 +161,10 @@ async def test_a_store_of_five_whose_servers_were_killed_is_needed_and_works(rig
     await until(lambda: len(set(rig.children("store2")) - set(killed)) == 2)
     await rig.whole(*STORES)
     await assert_saved_without(rig, blob_id, "store1", "store3")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="four must confirm each write")
+async def test_five_voters_resume_within_30_s_with_two_lost(rig: Rig) -> None:
+    await rig.kill("store4", "store5")
+    async with asyncio.timeout(30):
+        await save_things(rig)
