@@ -21,9 +21,26 @@ Three got away, and were changed:
 
 | Sabotage | The likely reason | Change | Then |
 |---|---|---|---|
-| `a-reverted-store-votes` | The rule for strangers still kept the store out | It takes that rule out too, and wipes the last holder's disk | not run again |
+| `a-reverted-store-votes` | The rule for strangers still kept the store out | It takes that rule out too, and wipes the last holder's disk | caught |
 | `a-night-books-a-failure-twice`, which is new | It doubled a total that the status no longer shows, in a starved night | It doubles the count in the status, under `--nights` | caught |
-| `any-failure-reopens-a-bug` | It sorted events by their number of fields, to put failures last | It sorts them by their kind | not run again |
+| `any-failure-reopens-a-bug` | The run ended before any bug was listed | The plot `fail-after-a-fix` gives a fixed bug an old failure | caught |
+
+### A second pass
+
+Of the other 26, twelve were caught by their own checks:
+
+- Each in its own run: `deep-folders-stop-a-worker`, `a-cold-start-takes-any-disk`, `a-stuck-launcher-is-left-alone` and `only-the-last-build-is-listed`.
+- Together in one farm: `replays-ignore-their-build`, `status-shows-what-is-on-trial`, `the-list-of-jobs-crashes` and `a-batch-goes-to-whoever-asks`. The two that trust one clock shared a run too.
+- `news-is-posted-only-once` first got away, since no bug was listed while the webhook was flaky. It now plays `fail-after-a-fix`, and was caught in one farm with `any-failure-reopens-a-bug`. That plot has not been run on a sound farm.
+- `a-backup-trusts-any-three` first got away. It now also keeps the backup from fetching what the ledger names, and was caught in the history of a run that we stopped early.
+
+`a-store-is-whole-too-soon` broke its check, but the one finding that we read was a coordinator's refusal, which proves nothing. Its probe has been changed since.
+
+Three were stopped with no verdict: `a-controller-may-take-all`, and the two that accept a campaign before saving it. The first had run for 20 minutes, so the audit now cancels a greedy job after ten, and that breaks `jobs-end-right`.
+
+There was no time for ten: `a-night-books-a-run-twice`, `a-permit-never-runs-out`, `a-takeover-forgets-the-past`, `nobody-takes-over`, `a-wiped-store-never-returns`, `a-worker-rests-for-ever`, `one-machine-is-trusted`, `a-machine-checks-itself`, `workers-take-the-users-slots` and `junk-has-no-quota`.
+
+This pass also found that `--nights` never ran the client that edits bugs, since its pool was one thread short.
 
 ## Not run
 
