@@ -15,4 +15,4 @@ The search is not the cause for `stale-retirement`, as far as one recording show
 
 ## True fixes
 
-`python -m bench.false_fixes judge --changes true` ran on seven new results of Kestrel and Heron that 8c64a323 had made, once for each commit in turns, on two shared cores. Both 8c64a323 and c906731c called all seven fixed. The other twelve bugs were not run, for lack of time.
+`python -m bench.false_fixes judge --changes true` ran on seven new results of Kestrel and Heron that 8c64a323 had made, once for each commit in turns, on two shared cores. Both 8c64a323 and c906731c called all seven fixed. 1d827d56 then checked ten more, and called nine fixed. The fix of `tenth-move` was inconclusive in three of three checks, for a loop under a quarter of the waits. So it was in one check at 8c64a323, and in one of two at 3cb07e16. Kestrel's other bugs stay on in that build. Two bugs were not run, for lack of time.
