@@ -21,7 +21,7 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 | A replayed election goes to the wrong replica | Open after earlier attempts. It only lowers a rate. Its two expected failures are now strict, and try ten times to rule luck out | [Journal](bugs/a-rival-won-a-slow-election.md) |
 | A crash with a random word may get no result | Open, with no new attempt. A `crash_name` avoids it | `test_a_random_word_is_found_in_a_crash_that_seldom_comes_back` |
 | Judging by the diagnosis refuses true hits of stronger faults | Left on purpose: where two violations may differ, no hit is counted | [Journal](sameness-by-the-mistake.md) |
-| Steered clocks can break a controller that compares monotonic times, or times a lease by both clocks | A lease by both clocks is fixed for a known leader, unless it is a store's and in service. Open for those two cases. To compare monotonic times is wrong on real machines too | [Journal](bugs/slowing-all-timers-stretched-a-lease.md) |
+| Steered clocks can break a controller that compares monotonic times, or times a lease by both clocks | A lease by both clocks is open, after an attempt that cost true bugs. To compare monotonic times is wrong on real machines too | [Journal](bugs/slowing-all-timers-stretched-a-lease.md) |
 | One replay on one core is voided as frozen if the same login is busy elsewhere | Not a bug. Winnow really was kept from passing heartbeats on, and answers "inconclusive". `setsid` avoids it | [Journal](a-session-shares-one-core.md) |
 
 ## Weaker promises

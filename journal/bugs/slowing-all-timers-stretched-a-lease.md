@@ -6,8 +6,8 @@
 
 **Cause.** That ordering slowed every monotonic clock, a leader's too, and never the time of day.
 
-**Fix.** It leaves a leader's clock alone, as the other orderings do. A store's leader in service is still slowed, since it times the leases with which a restart races, and to slow those is the ordering's purpose.
+**What was tried.** The ordering left a leader's clock alone, unless it was a store's leader in service. That cured the toy. But the test suite then missed Osprey's `inherited-key` in 4 of 8 recordings on a busy machine, probably since its masters' clocks ran eight times as fast as their store's. So it was undone.
 
-**What is left.** That leader, and one that Winnow does not know of. To slow the time of day too would take a change to the timekeeper, which was not tried. Replicas that compare monotonic times are not correct: no two machines share that clock.
+**What is left.** The bug is open. To slow the time of day too would take a change to the timekeeper, which was not tried. Replicas that compare monotonic times are not correct: no two machines share that clock.
 
-**Test.** `test_slowing_all_timers_stretches_no_lease`, whose second case is expected to fail.
+**Test.** `test_slowing_all_timers_stretches_no_lease` is expected to fail.

@@ -171,3 +171,16 @@ def test_a_trace_that_arrives_while_a_clean_ending_is_on_its_way_keeps_it_from_p
     monkeypatch.setattr(Tenure, "_show", show_after_a_finding)
     ended = world.run(story())
     assert ended.found_job and ended.verdict and ended.verdict.name == verdict
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a rare bug")
+def test_a_correct_controller_that_failed_only_for_a_shortage_of_cpu_passes_its_campaign(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> Job:
+        await world.start(coordinators=2, workers=4)
+        return (await _ended(world, await _start(world, range(1))))[0]
+
+    _fail_in_doubt(world, monkeypatch, 1, 0, "clean")
+    verdict = world.run(story()).verdict
+    assert verdict and verdict.name == "passed"

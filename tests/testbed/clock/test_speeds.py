@@ -96,7 +96,5 @@ def test_a_leaders_clock_is_left_alone_and_no_clock_is_fast_while_there_is_work(
 
 def test_an_overdue_restart_slows_every_clock_alike_and_only_while_there_is_work() -> None:
     everyone, orders = [ProcessId(0, "etcd"), ProcessId(1, "app")], [TimerOrder("*", None, 1, True)]
-    assert speeds_for(orders, everyone, bool, False, lambda _: True) == dict.fromkeys(
-        everyone, 1 / 8
-    )
+    assert speeds_for(orders, everyone, bool, is_idle=False) == dict.fromkeys(everyone, 1 / 8)
     assert speeds_for(orders, everyone, bool, is_idle=True) == {}

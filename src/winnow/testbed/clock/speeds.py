@@ -23,9 +23,8 @@ No clock runs fast while any process has work to do, so no request times out whi
 being worked out. And `grace` is lengthened by all the time that one clock has gained on another.
 
 A scenario may also name the timers of all processes, to make up for a restart that takes longer
-than it did in the recording. The clocks are then slowed alike, and only while some process is busy.
-To the controller that looks like a faster processor. A leader's is still left alone, or its lease
-would outlast the time of day. Only a store's leader in service waits too, as it times the others'.
+than it did in the recording. Every clock is then slowed alike, a leader's too, and only while some
+process is busy. To the controller that looks like a faster processor.
 """
 
 from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
@@ -53,7 +52,6 @@ def speeds_for(
     is_in_service: Callable[[int], bool] = lambda _machine: False,
     gained_s: Mapping[Hashable, float] = MappingProxyType({}),
     not_up: Container[Hashable] = (),
-    controller: str = "",
 ) -> dict[Hashable, float]:
     """How many times as fast as normal each process's clock must run, so that timers fire in the
     order that the scenario asks for. Processes at normal speed are left out.
@@ -62,7 +60,7 @@ def speeds_for(
     later one counts. `gained_s` is how far each clock has got ahead since they came into force,
     without the time that it lost while its leader could be heard. `not_up` has the
     controllers that have not yet spoken to a switch, while the run starts, unless they listen and
-    all is idle. `controller` names the process that speaks to the switches.
+    all is idle.
     """
     everyone = list(processes)
     leaders = list(filter(leads, everyone))
@@ -88,7 +86,5 @@ def speeds_for(
                     speed = _SPEED_DURING_START_UP
             if order.is_due and (order.winner, order.process) == process:
                 speed = _WINNERS_ADVANTAGE * others_speed
-        grants_leases = process.name != controller and is_in_service(process.machine)
-        waits = is_overdue and not is_idle and (grants_leases or process not in leaders)
-        speeds[process] = min(speed, others_speed) if waits else speed
+        speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
     return {process: speed for process, speed in speeds.items() if speed != 1}

@@ -46,10 +46,7 @@ class ClockSteering:
         silent = (it for it in silent if not (it.has_been_reached and is_still))
         not_up = {ProcessId(it.replica, deployment.layout.controller) for it in silent}
         state = is_still, deployment.is_in_service, self._gained_s, not_up
-        speeds = speeds_for(
-            orders, everyone, deployment.leads, *state, deployment.layout.controller
-        )
-        deployment.clock.set_speeds(speeds)
+        deployment.clock.set_speeds(speeds_for(orders, everyone, deployment.leads, *state))
 
     def _write_off_lost_time(self, everyone: list[ProcessId]) -> None:
         """A lease runs from the leader's last heartbeat that anyone heard. So a clock may never
