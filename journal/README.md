@@ -823,6 +823,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Runs that were not traced were still misjudged](bugs/untraced-runs-were-still-misjudged.md)
 - [A daemon outlived a SIGKILL to all of Winnow](bugs/a-daemon-outlived-winnow.md)
 - [IPv6, multicast and abstract sockets were blamed on the controller](bugs/uncarried-traffic-was-blamed.md)
+- [An early call to a peer was refused](bugs/an-early-call-to-a-peer-was-refused.md)
 - [A wipe spared an image's volume](bugs/a-wipe-spared-an-images-volume.md)
 - [An image's default pinned a seed that the target lists](bugs/an-images-default-pinned-a-listed-seed.md)
 - [A router's settings outlasted its reboot](bugs/a-routers-settings-outlasted-its-reboot.md)

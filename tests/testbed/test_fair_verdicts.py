@@ -7,11 +7,13 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from tests.testbed import toys
 from tests.testbed.faults.routers import (
     AS_A_VERDICT,
     SETTLE,
@@ -26,6 +28,7 @@ from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.processes import reaper
+from winnow.testbed.processes.member import Member
 from winnow.testbed.recorder import record
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
@@ -496,6 +499,37 @@ def _calling_a_helper(listens: str, calls: str, after_s: float = 5) -> Target:
     helper = ProcessSpec("helper", ("{python}", "-c", code))
     harm = f"{AT_NEWS_OF_A_PORT}; {calls} and os._exit(1)"
     return _beside(patched(router(), AT_NEWS_OF_A_PORT, harm), helper)
+
+
+@pytest.fixture(params=["private", "shared"])
+def held_up_after_each_start(
+    request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As on a busy machine, where a new process may get a core long before Winnow does again."""
+    start = Member.start
+
+    def start_and_stall(member: Member) -> None:
+        start(member)
+        time.sleep(0.5)
+
+    monkeypatch.setenv("WINNOW_NETWORK", request.param)
+    monkeypatch.setattr(Member, "start", start_and_stall)
+
+
+@pytest.mark.usefixtures("held_up_after_each_start")
+def test_a_call_to_a_replica_that_winnow_is_about_to_start_is_not_refused(tmp_path: Path) -> None:
+    assert not toys.run(tmp_path, toys.toy(3), LINK_DOWN).summary.violation
+
+
+@pytest.mark.usefixtures("held_up_after_each_start")
+def test_a_call_between_processes_that_restart_together_is_not_refused(tmp_path: Path) -> None:
+    serves = "{python}", "-m", "http.server", "-b", "127.0.0.1", "{web_port}"
+    store = ProcessSpec("store", serves, ports={"web": ChannelSpec("opaque")})
+    calls = "call = socket.create_connection(os.environ['STORE'].split(':'))"
+    target = _beside(patched(router(), "HABITS = ", f"{calls}; HABITS = "), store)
+    target = replace(target, env=target.env | {"STORE": "{web_addresses}"})
+    restart = ({"do": f"controller-{do}", "replica": 0} for do in ("crash", "start"))
+    assert not run(tmp_path, target, *restart).summary.violation
 
 
 def test_a_refused_first_call_to_a_late_port_is_not_blamed_on_the_caller(tmp_path: Path) -> None:

@@ -152,7 +152,7 @@ class Deployment:
         self.replicas = [] if target.routers else self.machines[: target.replicas]
         self.supervisor = Supervisor(
             self.machines,
-            self._require_free_ports,
+            self._expect,
             self._connect,
             self._disconnect,
             self._note_exit,
@@ -214,6 +214,10 @@ class Deployment:
                 "patterns of `never` (log shorter lines)"
             )
 
+    def _expect(self, member: Member) -> None:
+        self._require_free_ports(member)
+        self.proxy.expect(member.id)
+
     def _require_free_ports(self, member: Member) -> None:
         """While a process is down, a program that knows nothing of Winnow can take its port. The
         controller must not be blamed for what would follow.
@@ -231,7 +235,6 @@ class Deployment:
 
     def _connect(self, member: Member) -> None:
         self.full_disks.note_started(member)
-        self.proxy.process_started(member.id)
         for invariant in self.state_invariants:
             invariant.forget(member.id)
         if self._serves_switches(member.id):

@@ -84,7 +84,8 @@ class Proxy:
         self._may_stay_closed: set[str] = set()  # the names of such ports
         self._interception = cache(self._intercept)
 
-    def process_started(self, process: ProcessId) -> None:
+    def expect(self, process: ProcessId) -> None:
+        """Lets calls wait for a process that is about to start."""
         if not self.is_starting_up:
             self._starting.add(process)
             for endpoint in self._endpoints_of(process):

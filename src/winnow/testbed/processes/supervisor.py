@@ -33,17 +33,30 @@ class Supervisor:
         down = [each for each in self.machines[machine].named(process) if not each.is_alive]
         if process is None:
             down = [each for each in down if not each.is_due]
-        for member in down:
-            member.is_due, member.is_paused = True, False
-            if process or self.machines[machine].may_start(member):
-                self._start(member)
+        self.start_together(down, heeds_needs=not process)
         return bool(down)
 
-    def _start(self, member: Member) -> None:
+    def start_together(self, members: list[Member], *, heeds_needs: bool = True) -> None:
+        """All that can start now are announced before the first does, since that one may call the
+        last before Winnow has got round to it.
+        """
+
+        def may_start(member: Member) -> bool:
+            return not heeds_needs or self.machines[member.id.machine].may_start(member)
+
+        for member in members:
+            member.is_due, member.is_paused = True, False
+        for member in (announced := list(filter(may_start, members))):
+            self._announce(member)
+        for member in filter(may_start, members):
+            if member not in announced:  # what it needs was ready as soon as it had started
+                self._announce(member)
+            member.start()
+            self.on_started(member)
+
+    def _announce(self, member: Member) -> None:
         member.await_end()  # until then, the old process may hold the ports
         self.on_starting(member)
-        member.start()
-        self.on_started(member)
 
     def crash(self, machine: int, process: str | None = None) -> list[Member]:
         """Kills processes, or keeps them from starting if they were about to. Returns those
@@ -70,7 +83,7 @@ class Supervisor:
             elif member.readiness.missing and member.is_running:
                 member.readiness.look(now_s)
             elif member.is_due and self.machines[member.id.machine].may_start(member):
-                self._start(member)
+                self.start_together([member])
 
     def mark_logs(self) -> None:
         """Notes that a group of inputs begins, which all that has been logged so far is before."""

@@ -63,8 +63,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     testbed.prepare_judge()
     limit_s = testbed.target.check.startup_s
     deadline_s = testbed.poller.tick() + limit_s
-    for machine in testbed.machines:
-        testbed.supervisor.start(machine.number)
+    testbed.supervisor.start_together(testbed.supervisor.members)
 
     def is_decided() -> bool:
         has_died = not all(machine.is_running for machine in testbed.machines)
