@@ -1,4 +1,5 @@
 import asyncio
+import math
 import re
 import socket
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from bench.farm.rig import wait_until
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.frontend.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.farm.storage.access.memory import Contents
@@ -23,6 +25,8 @@ from winnow.farm.client import Client
 from winnow.farm.config import Token
 from winnow.farm.frontend.api import intake
 from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest
+from winnow.farm.frontend.desk import Frontend
+from winnow.farm.jobs import Receipt
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.triage.records import ReplayRequest
@@ -53,9 +57,9 @@ def _is_untouched(farm: Served) -> bool:
     return not farm.storage.contents.appends and not farm.storage.contents.blobs
 
 
-def _begin_upload(farm: Served, size_bytes: int, part: bytes) -> socket.socket:
+def _begin_upload(farm: Served, size_bytes: int, part: bytes, query: str = "") -> socket.socket:
     connection = socket.create_connection(("127.0.0.1", farm.port))
-    head = "POST /v1/traces HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer s\r\n"
+    head = f"POST /v1/traces{query} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer s\r\n"
     connection.sendall(f"{head}Content-Length: {size_bytes}\r\n\r\n".encode() + part)
     return connection
 
@@ -214,7 +218,7 @@ def test_a_refusal_never_leaves_a_job_behind(farm: Served, http: httpx.Client) -
 
 def test_uploads_beyond_the_room_are_pushed_back(farm: Served, http: httpx.Client) -> None:
     count = intake.ROOM_BYTES // MAX_TRACE_BYTES
-    uploads = [_begin_upload(farm, MAX_TRACE_BYTES, b"x") for _ in range(count)]
+    uploads = [_begin_upload(farm, MAX_TRACE_BYTES, b"x", "?minimize=false") for _ in range(count)]
     http.get("/v1/jobs")
     response = http.post("/v1/traces", content=TRACE)
     assert (response.status_code, response.headers["Retry-After"]) == (429, "1")
@@ -223,11 +227,45 @@ def test_uploads_beyond_the_room_are_pushed_back(farm: Served, http: httpx.Clien
     assert http.post("/v1/traces", content=TRACE).status_code == 200
 
 
-def test_a_burst_of_searches_is_pushed_back_and_keeps_out_no_urgent_job_or_other_upload(
+def test_a_hundred_searches_that_are_uploaded_at_once_are_all_accepted(
     farm: Served, http: httpx.Client
 ) -> None:
-    count = intake.ROOM_BYTES // MAX_TRACE_BYTES
-    burst = [_begin_upload(farm, MAX_TRACE_BYTES, b"x") for _ in range(count)]
+    uploads = [_begin_upload(farm, len(TRACE), TRACE[:-1]) for _ in range(99)]
+    http.get("/v1/jobs")
+    assert http.post("/v1/traces", content=TRACE).status_code == 200
+    for upload in uploads:
+        upload.sendall(TRACE[-1:])
+    for upload in uploads:
+        with upload:
+            assert upload.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+
+
+def test_an_urgent_trace_is_checked_behind_few_of_the_searches_that_have_arrived(
+    farm: Served, http: httpx.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    under_way, submit = [], Frontend.submit
+
+    async def save_only_another(frontend: Frontend, data: bytes, *options: Any) -> Receipt:
+        if data != ANOTHER:
+            under_way.append(data)
+            await asyncio.Event().wait()
+        return await submit(frontend, data, *options)
+
+    monkeypatch.setattr(Frontend, "submit", save_only_another)
+    burst = [_begin_upload(farm, len(TRACE), TRACE) for _ in range(100)]
+    wait_until(lambda: len(under_way) >= 32, 30)
+    assert http.post("/v1/traces?priority=urgent", content=ANOTHER).status_code == 200
+    assert len(under_way) == 32
+    for upload in burst:
+        upload.close()
+
+
+@pytest.mark.parametrize("size_bytes", [2 * 2**20, 9 * 2**20])
+def test_a_burst_of_searches_is_pushed_back_and_keeps_out_no_urgent_job_or_other_upload(
+    size_bytes: int, farm: Served, http: httpx.Client
+) -> None:
+    count = math.ceil(intake.ROOM_BYTES / size_bytes)
+    burst = [_begin_upload(farm, size_bytes, b"x") for _ in range(count)]
     http.get("/v1/jobs")
     queries = ("priority=urgent", "minimize=false", "priority=normal")
     codes = [http.post(f"/v1/traces?{each}", content=TRACE).status_code for each in queries]

@@ -18,7 +18,7 @@ WAIT_FOR_ROOM_S = 1.0
 # Ordinary searches come in bursts, so they have limits of their own. Urgent jobs and other uploads
 # then find room, and wait behind few traces to be checked and saved.
 ROOM_FOR_SEARCHES_BYTES = ROOM_BYTES - 32 * 2**20
-SEARCHES_AT_ONCE = 32
+SEARCHES_SAVED_AT_ONCE = 32  # others that have found room wait for their turn
 # An upload that stalls for this long, or is slower than this, is dropped to free its room.
 STALL_S = 10.0
 SLOWEST_BYTES_PER_S = 100_000
@@ -31,8 +31,9 @@ class Intake:
     """
 
     def __init__(self) -> None:
-        self._room = _Room(ROOM_BYTES, ROOM_BYTES // LEAST_CHARGE_BYTES)
-        self._room_for_searches = _Room(ROOM_FOR_SEARCHES_BYTES, SEARCHES_AT_ONCE)
+        self._room = _Room(ROOM_BYTES)
+        self._room_for_searches = _Room(ROOM_FOR_SEARCHES_BYTES)
+        self._turn_of_a_search = asyncio.Semaphore(SEARCHES_SAVED_AT_ONCE)
 
     @asynccontextmanager
     async def body(
@@ -45,19 +46,20 @@ class Intake:
             raise _too_large(limit_bytes)
         its_part = self._room_for_searches.taken if is_an_ordinary_search else nullcontext
         async with its_part(size_bytes), self._room.taken(size_bytes):
-            yield b"".join([piece async for piece in receive(request, size_bytes)])
+            data = b"".join([piece async for piece in receive(request, size_bytes)])
+            async with self._turn_of_a_search if is_an_ordinary_search else nullcontext():
+                yield data
 
 
 class _Room:
-    def __init__(self, size_bytes: int, most_requests: int) -> None:
+    def __init__(self, size_bytes: int) -> None:
         self._free_bytes = size_bytes
-        self._least_charge_bytes = size_bytes // most_requests
         self._in_line = asyncio.Lock()
         self._was_freed = asyncio.Event()
 
     @asynccontextmanager
     async def taken(self, size_bytes: int) -> AsyncIterator[None]:
-        size_bytes = max(size_bytes, self._least_charge_bytes)
+        size_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
         try:
             # Requests get room in order of arrival, or small ones would keep a large one out.
             async with asyncio.timeout(WAIT_FOR_ROOM_S), self._in_line:
