@@ -380,6 +380,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A revoked token could download for as long as its coordinator was cut off](bugs/a-revoked-token-read-from-a-cut-off-coordinator.md)
 - [A revoked token finished an upload, and got a job](bugs/a-revoked-token-finished-its-upload.md)
 - [A revoked token read at a coordinator that was cut off](bugs/a-revoked-token-read-at-a-cut-off-coordinator.md)
+- [A revoked token still saw the nodes' state](bugs/a-revoked-token-saw-the-nodes-state.md)
 - [A rival won a replayed election that had been slow in the recording (open)](bugs/a-rival-won-a-slow-election.md)
 - [A run in which the controller hung was made again until it passed](bugs/a-hang-was-run-again-until-it-passed.md)
 - [A run that took too much was excused on no evidence, or blamed on too little](bugs/a-held-run-was-excused-on-no-evidence.md)

@@ -2,8 +2,7 @@
 
 The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
 reads the changes every second or two. One that is cut off from the stores changes nothing and
-hands out no data. So a token that was revoked meanwhile can see only the state of the farm's nodes,
-which an operator needs most during an outage.
+shows nothing, so a token that was revoked meanwhile gains nothing there.
 """
 
 import asyncio

@@ -17,7 +17,8 @@ from msgspec.structs import replace
 
 from bench.farm.rig import Rig, local_farm, wait_until
 from bench.farm.standin import TARGET, TOPOLOGY
-from tests.farm.frontend.api.served import TOKENS, Served, served
+from tests.farm.frontend.api.served import TOKENS, WITH_AN_OPERATOR, Served, served
+from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm import messages, vetting
 from winnow.farm.config import Token
 from winnow.farm.frontend.api.shapes import CampaignRequest
@@ -194,7 +195,7 @@ def test_a_revoked_token_cannot_finish_an_upload_that_it_had_begun(route: str) -
         assert (list(farm.storage.contents.logs), farm.storage.contents.blobs) == (["tokens"], {})
 
 
-def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_its_state(
+def test_without_the_ledger_a_coordinator_shows_only_its_state_and_only_in_an_outage(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It cannot hear that the token has been revoked."""
@@ -209,4 +210,34 @@ def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_i
         monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
         later_s = time.monotonic() + 3
         monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+        assert [http.get(path).status_code for path in paths] == [503, 503, 503, 503]
+        farm.storage.faults.hears_of_no_quorum = True
         assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
+
+
+@pytest.mark.parametrize(
+    "is_an_outage",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nobody can read the revocation"
+            ),
+        ),
+    ],
+)
+def test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state(
+    is_an_outage: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with (
+        served() as farm,
+        httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer r"}, timeout=60) as http,
+    ):
+        http.get("/v1/farm").raise_for_status()
+        elsewhere = tokens.TokenBook(MemoryStorage(farm.storage.contents).ledger, WITH_AN_OPERATOR)
+        asyncio.run(elsewhere.revoke("viewer", "operator"))
+        farm.storage.faults.cut_off = farm.storage.faults.hears_of_no_quorum = is_an_outage
+        later_s = time.monotonic() + 3
+        monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+        assert http.get("/v1/farm").status_code in (401, 503)

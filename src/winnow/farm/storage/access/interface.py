@@ -176,6 +176,8 @@ class StoreHealth(Struct, frozen=True):
 class Health(Struct, frozen=True):
     refusal: str | None  # why new campaigns and traces must be refused, if they must
     stores: tuple[StoreHealth, ...] = ()
+    # The stores themselves say that nothing can be written. Their silence would not prove that.
+    is_ledger_stopped: bool = False
 
 
 class Storage(Protocol):

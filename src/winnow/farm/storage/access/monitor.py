@@ -143,7 +143,10 @@ class StoreMonitor:
             for store in self._caller.access.stores
         )
         refusal = self.lack_of_room() or self.lack_of_ledger() or self._lack_of_blob_servers()
-        return Health(refusal, stores)
+        access = self._caller.access
+        out_of_service = {name for name, report in reports.items() if not report.is_serving}
+        may_serve = [voter for voter in access.voters if voter.name not in out_of_service]
+        return Health(refusal, stores, is_ledger_stopped=len(may_serve) < access.quorum)
 
     def _detail_of(self, report: Report) -> str:
         return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
