@@ -313,23 +313,29 @@ def test_a_sick_worker_beside_a_sound_one_fails_no_campaign(
     assert {job.state for job in world.run(story())} == {"done"}
 
 
-def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    """The stand-in answers as test_control_runs.py shows that a real worker does."""
-    world, serve, low = World(seed=1), Worker.serve, JobLimits(memory_bytes=1)
-    world.trusts_one_machine = True
+def _lower_the_first_workers_limits(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    serve, low = Worker.serve, JobLimits(memory_bytes=1)
 
     async def serve_with_limits(worker: Worker, performer: StandinPerformer) -> None:
         worker.limits = low if current_machine() is world.workers[0].machine else JobLimits()
         await serve(worker, performer)
+
+    monkeypatch.setattr(Worker, "serve", serve_with_limits)
+
+
+def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The stand-in answers as test_control_runs.py shows that a real worker does."""
+    world = World(seed=1)
+    world.trusts_one_machine = True
 
     def spoilt(work: Fuzz) -> Outcome | None:
         if current_machine() is not world.workers[0].machine:
             return None
         return UNHEALTHY if work.usual_limits == JobLimits() else GREEDY
 
-    monkeypatch.setattr(Worker, "serve", serve_with_limits)
+    _lower_the_first_workers_limits(world, monkeypatch)
 
     async def story() -> list[Job]:
         world.workers += map(world.new_worker, "aaa")
@@ -339,6 +345,22 @@ def test_a_worker_with_lower_limits_fails_no_campaign_on_a_farm_of_one_machine(
 
     _spoil(monkeypatch, spoilt)
     assert {job.state for job in world.run(story())} == {"done"}
+
+
+def test_all_coordinators_agree_on_the_usual_limits_whichever_machines_call_them(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, "abc")
+        await world.start(coordinators=5, workers=0)
+        await asyncio.sleep(100)
+        nodes = [each.coordinator for each in world.coordinators if each.coordinator]
+        assert [each.census.health.usual_limits() for each in nodes] == [JobLimits()] * 5
+
+    _lower_the_first_workers_limits(world, monkeypatch)
+    world.run(story())
 
 
 def test_a_greedy_run_counts_though_its_worker_has_just_failed_another_task(

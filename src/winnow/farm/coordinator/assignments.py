@@ -1,7 +1,7 @@
 """What a coordinator knows of its workers, and of the tasks that they hold."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
@@ -224,6 +224,10 @@ def head_count(
             idle_on[task.worker.place.machine] += 1
         elif task.claim.group == CAMPAIGNS:
             fuzzing_on[task.worker.place.machine] += task.cores
+    voices_by_limits = defaultdict(set)
+    for worker in workers:
+        if worker.call.limits:
+            voices_by_limits[worker.call.limits].add(worker.place.voice)
     return HeadCount(
         workers=len(awake),
         idle=idle_on.total(),
@@ -237,4 +241,5 @@ def head_count(
         hung=sorted(census.health.hung_here),
         trusted=census.trusted_here,
         doubted=census.doubted_here,
+        limits=[*voices_by_limits.items()],
     )

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.farm.config import JobLimits
 from winnow.farm.jobs import CAMPAIGNS, Lane
 from winnow.farm.machines.pools import voice_of
 from winnow.farm.messages import Place
@@ -149,6 +150,7 @@ class HeadCount(Struct, frozen=True):
     hung: list[str] = []  # the workers that its jobs avoid, since a task has hung there
     trusted: list[str] = []  # the machines whose logs have lately passed its jobs' checks
     doubted: list[str] = []  # and those whose files have lately failed them
+    limits: list[tuple[JobLimits, set[str]]] = []  # that they set for a job, each with its voices
 
 
 class Bulletin(Struct, frozen=True):

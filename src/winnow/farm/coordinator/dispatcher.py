@@ -209,7 +209,7 @@ class Dispatcher:
             self.urgency.note_loss(now_s)
         worker.call, worker.heard_s, self._now_s = call, now_s, now_s
         if call.limits:
-            self.scheduler.census.health.note_limits(worker.place, call.limits, now_s)
+            self.scheduler.census.health.note_limits(worker.place.voice, call.limits, now_s)
         self._plan_the_late(now_s)
         if worker.assignment is not None:
             self._hear_of(worker.assignment, call, now_s)

@@ -130,6 +130,9 @@ class Scheduler:
         for heads in counts:
             self.idle_on.update(heads.idle_on)
             self.fuzzing_on.update(heads.fuzzing_on)
+            for limits, voices in heads.limits:
+                for voice in voices:
+                    self.census.health.note_limits(voice, limits, now_s)
             for agent, workers in heads.agents.items():  # one that is leaving says that it has none
                 agents[agent] = min(workers, agents.get(agent, workers))
         for agent, workers in agents.items():

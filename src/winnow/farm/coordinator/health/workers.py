@@ -22,7 +22,8 @@ class WorkerHealth:
         self.hung_elsewhere: set[str] = set()  # the other coordinators' `hung_here`
         self._hung_until_s: dict[str, float] = {}  # these two by worker
         self._hangs_in_a_row: Counter[str] = Counter()
-        self._limits: dict[Place, tuple[JobLimits, float]] = {}  # the longest unheard first
+        # When each voice last had a worker with these limits. The longest unheard comes first.
+        self._limits: dict[tuple[str, JobLimits], float] = {}
         self._usual: JobLimits | None = None  # as worked out from those, unless they have changed
 
     @property
@@ -47,11 +48,11 @@ class WorkerHealth:
         self._hung_until_s.pop(place.worker, None)
         self._hangs_in_a_row.pop(place.worker, None)
 
-    def note_limits(self, place: Place, limits: JobLimits, now_s: float) -> None:
-        if self._limits.pop(place, (None,))[0] != limits:
+    def note_limits(self, voice: str, limits: JobLimits, now_s: float) -> None:
+        if self._limits.pop((voice, limits), None) is None:
             self._usual = None
-        self._limits[place] = limits, now_s
-        while now_s - self._limits[oldest := next(iter(self._limits))][1] > _LIMITS_REMEMBERED_S:
+        self._limits[voice, limits] = now_s
+        while now_s - self._limits[oldest := next(iter(self._limits))] > _LIMITS_REMEMBERED_S:
             del self._limits[oldest]
             self._usual = None
 
@@ -61,8 +62,8 @@ class WorkerHealth:
         """
         if self._usual is None and self._limits:
             by_machine = defaultdict(set)
-            for place, (limits, _) in self._limits.items():
-                by_machine[place.voice].add(astuple(limits))
+            for voice, limits in self._limits:
+                by_machine[voice].add(astuple(limits))
             highest = [map(max, zip(*each, strict=True)) for each in by_machine.values()]
             self._usual = JobLimits(*map(median_high, zip(*highest, strict=True)))
         return self._usual
