@@ -736,6 +736,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A burst of searches kept out urgent jobs and other uploads](bugs/a-burst-of-searches-was-not-pushed-back.md)
 - [Forty searches at once could be told to try again](bugs/forty-searches-at-once-were-pushed-back.md)
 - [The usual limits differed from one coordinator to the next](bugs/the-usual-limits-differed-by-coordinator.md)
+- [What earlier runs had left in `$TMPDIR` was held against a correct build](bugs/litter-of-earlier-runs-blamed-a-build.md)
 - [Notes on an unsorted entry vanished](bugs/notes-on-an-unsorted-entry-vanished.md)
 - [A night passed on the word of a revoked machine](bugs/a-night-passed-on-a-revoked-machines-word.md)
 - [After three searches with no result, look-alikes ended unsearched](bugs/look-alikes-of-fruitless-searches-were-not-searched.md)

@@ -19,7 +19,7 @@ from winnow.builds.store import locks_folder
 from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
-from winnow.farm.worker.limits import exceeded_limit, holds_more_than
+from winnow.farm.worker.limits import exceeded_limit, holds_more_than, is_littered
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.memory import MemoryWatch
@@ -128,6 +128,9 @@ class ChildHandle:
         the old layers, or no longer hides the new ones.
         """
         return self.is_alive and self._installs == _mark_of_installs()
+
+    async def is_littered(self) -> bool:
+        return await asyncio.to_thread(is_littered, self._sandbox.limits, self._scratch)
 
     def shows(self, layers: Sequence[Path]) -> bool:
         """Whether its sandbox shows these layers, and none has been replaced since it started."""

@@ -49,11 +49,17 @@ class Children:
         """Gives a live child of this job: the worker's own, one that is parked, or a new one."""
         if not (self._child and self._child.serves(job, subject)):
             await self._put_away(in_favour_of=self._parking.take(job, subject))
-            self._child = self._child or JobChild(await self.spare.take(), job)
+        if await self.is_littered():
+            await self.leave()
+        self._child = self._child or JobChild(await self.spare.take(), job)
         if self.pid and self.sandbox.cores:
             pin(self.pid, self.sandbox.cores)
         self._child.subject = subject or self._child.subject
         return self._child
+
+    async def is_littered(self) -> bool:
+        """Whether the next run needs a new child, since earlier ones have left many files."""
+        return self._child is not None and await self._child.handle.is_littered()
 
     async def show_build(self) -> JobChild:
         """Gives a child of the current job that sees the build which is about to run.

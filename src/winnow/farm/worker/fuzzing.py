@@ -161,6 +161,8 @@ class Fuzzing:
                 return True
             if not ran.has_more_runs or self._answer.is_undelivered:
                 return False
+            if await children.is_littered():
+                return True
             request = NextRun()
 
     def _first_request(self, plan: CampaignPlan, book: bytes | None) -> ChildRequest:

@@ -8,6 +8,7 @@ import errno
 import os
 import stat
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import accumulate, chain
@@ -18,6 +19,7 @@ from winnow.farm.config import JobLimits
 from winnow.testbed.processes.reaper import descendants
 
 _STAT_BLOCK_BYTES = 512
+_SHARE_FOR_LITTER = 0.1
 
 
 def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool) -> str | None:
@@ -50,6 +52,16 @@ def holds_more_than(size_bytes: int, pid: int | None, scratch: Path) -> bool:
     used = chain(_files(scratch, JobLimits(disk_bytes=size_bytes)), nameless)
     amounts = (amount for resource, amount in used if resource == "disk_bytes")
     return any(total > size_bytes for total in accumulate(amounts))
+
+
+def is_littered(limits: JobLimits, scratch: Path) -> bool:
+    """Whether earlier runs have left so much in this folder that the next may lack the room."""
+    used = Counter[str]()
+    for resource, amount in _files(scratch, limits):
+        used[resource] += amount
+        if used[resource] > getattr(limits, resource) * _SHARE_FOR_LITTER:
+            return True
+    return False
 
 
 def _processes(pid: int) -> Iterator[tuple[str, int]]:
