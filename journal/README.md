@@ -710,6 +710,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A fix closed failures that were never replayed](bugs/a-fix-closed-failures-that-were-not-replayed.md)
 - [A fix closed failures that it could not replay, or that came later](bugs/a-fix-closed-failures-that-could-not-be-replayed.md)
 - [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
+- [No check of a fix replayed a duplicate that two bugs explain](bugs/no-fix-replayed-an-unsorted-duplicate.md)
+- [The check of a fix widened a mute](bugs/a-fix-widened-a-mute.md)
 - [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
 - [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)
 - [Duplicates that two muted bugs explain failed every night](bugs/duplicates-of-two-muted-bugs-failed-nights.md)

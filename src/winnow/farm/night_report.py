@@ -85,10 +85,10 @@ def report_on(
     if job.verdict:
         return replace(report, verdict=job.verdict)
     unmeant = {
-        bug.bug: result
+        bug.bug: results[0]
         for bug, _ in report.bugs
         if bug.muted
-        if (result := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug)))
+        if (results := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug)))
     }
     bugs = _without_muted_duplicates(report.bugs, found, sorter)
     return replace(report, verdict=judge_night(replace(report, bugs=bugs), known, unmeant))

@@ -57,7 +57,7 @@ def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_f
     bug = bug_of(record_cuts(old, tmp_path / "one.trace", (1, 2)))
     assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
     client = Client.from_environment()
-    told = sort_leftovers(client, client.bug(bug).bug, new, FarmReplays(client))
+    told = sort_leftovers(client, client.bug(bug).bug, new, FarmReplays(client)).told
     (other,) = (each for each in client.bugs().bugs if each.bug != bug)
     assert other.bug in told and other.last_build == build_of(new)
     assert client.status(other.job).original_inputs == 2

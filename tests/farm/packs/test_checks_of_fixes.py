@@ -85,6 +85,18 @@ def test_a_bug_stays_open_if_time_runs_out_or_a_spot_check_still_fails(
         _check(client, failing=traces[0])
 
 
+@pytest.mark.parametrize("flooded", [30], indirect=True)
+def test_packed_failures_that_two_bugs_explain_are_replayed_once_both_are_gone(
+    flooded: tuple[Client, list[str]],
+) -> None:
+    client, traces = flooded
+    client.split("one", ["two"])
+    assert _check(client, failing=client.status("two").result or "").isdisjoint(traces)
+    assert _check(client, failing=traces[-1]).issuperset(traces)
+    listed = sorted((bug.state == "unsorted", bug.failures) for bug in client.bugs(0.0).bugs)
+    assert listed == [*[(False, 1)] * 3, (True, 29)]
+
+
 @pytest.mark.parametrize("flooded", [5], indirect=True)
 def test_a_row_of_packed_failures_cannot_be_split_off(flooded: tuple[Client, list[str]]) -> None:
     client, _ = flooded

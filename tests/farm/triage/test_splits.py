@@ -229,7 +229,7 @@ def test_a_mute_covers_other_roads_with_the_same_trigger(
     bug = sorter.bug_of("first") or ""
     sorter.take_entry(Entry("key", "test", 2.0, Edited(bug, BugEdit(muted="it can wait"))))
     uncovered = sorter.mutes.uncovered(bug, sorter.failures(bug))
-    assert uncovered == (None if is_covered else "later")
+    assert uncovered == ([] if is_covered else ["later"])
 
 
 @pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")

@@ -143,16 +143,33 @@ def test_another_teams_night_hides_no_bug_of_a_former_name(
     assert tried == [former.bug]
 
 
+def _cut_all_short(_: FarmReplays, blobs: dict[str, str], *__: object) -> Leftovers:
+    return Leftovers([], [*blobs], [], [*blobs])
+
+
 def test_a_night_replays_the_bug_that_its_own_check_has_left_open(
     project: Project, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     project.fail(V1, "a1")
     cut_short = project.fail(V1, "a1")
-    monkeypatch.setattr(
-        FarmReplays, "still_failing", lambda _, blobs, *__: Leftovers([], [*blobs], [], [*blobs])
-    )
+    monkeypatch.setattr(FarmReplays, "still_failing", _cut_all_short)
     assert project.bug(cut_short).bug != (project.recheck(build("v2")).absent[-1])
     assert project.bug(cut_short).check is not None
+
+
+@pytest.mark.parametrize(("later", "is_muted"), [("a1", True), ("a2", False)])
+def test_what_a_fix_leaves_open_is_muted_only_if_the_old_mute_covered_it(
+    project: Project, monkeypatch: pytest.MonkeyPatch, later: str, is_muted: bool
+) -> None:
+    first = project.fail(old := build("v1", "a1", "a2"), "a1")
+    project.client.edit(first, BugEdit(muted="it can wait"))
+    cut_short = project.fail(old, later)
+    with monkeypatch.context() as patch:
+        patch.setattr(FarmReplays, "still_failing", _cut_all_short)
+        project.recheck(build("v2"))
+    assert project.bug(first).state == "fixed"
+    assert bool(project.bug(cut_short).muted) == is_muted
+    assert is_muted or project.night(build("v3", "a2")).name == "failed"
 
 
 def test_a_cancelled_night_keeps_its_verdict_and_counts_its_failures(project: Project) -> None:

@@ -262,9 +262,10 @@ def _tell_the_farm(
     has_workers = None  # until the farm has answered
     try:
         client = connect()
-        known = client.bug(bug).bug
+        known = (listed := client.bug(bug)).bug
         jobs = failing_jobs(finding, known)
-        has_more = is_gone_by_its_own_road(finding) and known.failures + known.second_searches > 1
+        traces = known.failures + known.second_searches + len(listed.unsorted)
+        has_more = is_gone_by_its_own_road(finding) and traces > 1
         has_workers = has_more and client.farm().workers > 0
         if has_more and not has_workers and verdict == "fixed":
             reason = (
@@ -277,7 +278,8 @@ def _tell_the_farm(
             )
         try:
             if has_workers:
-                _replay_other_failures(client, known, judged or target)
+                owed = _replay_other_failures(client, known, judged or target)
+                jobs = jobs or owed
         except NotFixedError as error:
             jobs += error.jobs
             if verdict == "fixed" or error.jobs:
@@ -302,19 +304,24 @@ def _tell_the_farm(
     return finding
 
 
-def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> None:
+def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list[str]:
+    """Returns the unsorted duplicates whose replays are left to a later check."""
     from winnow.farm.client import FarmError, TokenError
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.leftovers import NotFixedError, sort_leftovers
 
     note("The farm is replaying the bug's other failures on this build.")
     try:
-        note(sort_leftovers(client, bug, target, FarmReplays(client)) or "None fails.")
+        told, owed = sort_leftovers(client, bug, target, FarmReplays(client))
     except (FarmError, BadInputError) as error:
         if isinstance(error, TokenError) and bug.state == "fixed":
             raise  # they were replayed when it was closed
         reason = f"the bug's other failures could not be replayed: {error}"
         raise NotFixedError("inconclusive", reason) from error
+    note(told or "None fails.")
+    if owed:
+        note("A night will replay its unsorted duplicates once no other bug is in their way.")
+    return owed
 
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:

@@ -16,13 +16,9 @@ _UNPACK_AT_ONCE = 20
 async def list_duplicates(
     farm: Coordinator, bugs: Triage, bug: str, after: str | None, most: int
 ) -> list[str]:
-    """The ids of a bug's packed traces, night by night from the latest, after the id `after`.
-
-    `bug` may also be the id of one class of them.
-    """
+    """The ids of a bug's packed traces, night by night from the latest, after the id `after`."""
     classes: dict[str, set[str]] = defaultdict(set)
-    of_the_bug = _classes_of(farm, bugs, bugs.bug(bug).bug)
-    for like in [each for each in of_the_bug if each.job == bug] or of_the_bug:
+    for like in _classes_of(farm, bugs, bug):
         night, _, name = like.job.partition("-")
         classes[night].add(name)
     nights, first_entry, found = list(classes), 0, list[str]()
@@ -68,5 +64,8 @@ async def unpack_duplicates(farm: Coordinator, bugs: Triage, bug: str) -> int:
 
 
 def _classes_of(farm: Coordinator, bugs: Triage, bug: str) -> list[Job]:
-    failures = bugs.sorter.failures(bug)
+    """`bug` may also be the id of one class of packed failures."""
+    if (like := farm.catalog.stand_ins.get(bug)) and like.team == bugs.team:
+        return [like]
+    failures = bugs.sorter.failures(bugs.bug(bug).bug)
     return [farm.catalog.stand_ins[each.job] for each in failures if each.is_packed]

@@ -6,7 +6,8 @@
     fixed             still there                    it has come back
     fixed             fixed                          nothing: the build that fixed it stays the same
 
-Failures that have joined a fixed bug since its last check are replayed too, once.
+Failures that have joined a fixed bug since its last check are replayed too, once. So are the
+unsorted duplicates whose replays that check owes (leftovers.py).
 
 Every job has an idempotency key that is made from the command's own, so the same command run again
 finds its replays already made.
@@ -32,7 +33,7 @@ from winnow.farm.rechecks.leftovers import (
 )
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.rechecks.other_projects import may_have, report_if_shown
-from winnow.farm.triage.records import Bug, FixCheck, StoredBuild
+from winnow.farm.triage.records import Bug, BugDetail, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import as_judged_in, check_build
@@ -184,8 +185,9 @@ class KnownBugs:
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
         may_record = bug.is_of(self._stored.target) and not self._has_begun
         is_still_fixed = was_fixed and verdict == "fixed"
-        failures = self._client.bug(bug.bug).failures if is_still_fixed else []
-        cleared = cleared_among(bug, failures)
+        listed = self._client.bug(bug.bug) if is_still_fixed else BugDetail(bug, [])
+        cleared = cleared_among(bug, failures := listed.possible_failures)
+        cleared -= {each.failure.job for each in listed.unsorted if bug.owes_replays}
         if is_still_fixed and len(cleared) == len(failures):
             return Recheck(bug, "still-fixed", reason)
         # A late result may have brought along duplicates that were unsorted at that check.
@@ -194,9 +196,10 @@ class KnownBugs:
         if is_still_fixed or (not was_fixed and is_gone_by_its_own_road(report)):
             try:
                 judged = as_judged_in(report, self._target)
-                leftovers = sort_leftovers(
+                leftovers, owed = sort_leftovers(
                     self._client, bug, judged, site, may_split=may_record, but_for=cleared
                 )
+                jobs = jobs or owed
             except NotFixedError as error:
                 leftovers, jobs = "", [*jobs, *error.jobs]
                 if verdict == "fixed":

@@ -12,15 +12,28 @@ the fixed build:
   bug too. To keep the first one open for them would close no common bug until all were fixed.
 - Some cannot be replayed at all, since the retention has deleted them or they do not fit the build.
   They become an open bug as well, and the check is inconclusive. The next one can close the rest.
+
+The unsorted duplicates that the bug explains are replayed too, and split off if they still fail.
+But if another bug that explains one is still in the build, its replay would tell nothing. The
+check then *owes* that replay, and a later night makes it.
 """
 
 import time
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, BugEdit, Failure, FixCheck, FixVerdict
+from winnow.farm.triage.records import (
+    MAX_SPLIT_JOBS,
+    Bug,
+    BugEdit,
+    Failure,
+    FixCheck,
+    FixVerdict,
+    UnsortedDuplicate,
+)
 from winnow.farm.triage.splits import TRACE_DIGITS
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
@@ -31,6 +44,8 @@ from winnow.trace.words import counted
 
 # A result came back in three of five replays at least, so five more miss it once in a hundred.
 _REPLAYS_OF_A_ROAD = 5
+# If another bug is missed, all of its duplicates are taken for a new one.
+_REPLAYS_OF_A_RIVAL = 10
 # There may be thousands of these. One that is missed is found again by fuzzing the fixed build.
 _REPLAYS_OF_AN_ORIGINAL = 2
 _NO_TIME_FOR_PACKS = (
@@ -48,6 +63,11 @@ class NotFixedError(Exception):
         super().__init__(reason)
         self.verdict = verdict
         self.jobs = jobs  # whose failures still fail
+
+
+class Sorted(NamedTuple):
+    told: str  # sentences that say what was done, or "" if every failure has passed
+    owed: list[str]  # the unsorted duplicates that a later check must replay
 
 
 def is_gone_by_its_own_road(report: FixReport) -> bool:
@@ -79,19 +99,18 @@ def sort_leftovers(
     *,
     may_split: bool = True,
     but_for: Collection[str] = (),
-) -> str:
+) -> Sorted:
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
-    Such failures were never that bug, so they become a new one. Returns sentences that say what was
-    done, or "" if every one of them has passed. Raises NotFixedError if they must stay in the
-    bug, as when they are all that it had before a merge, or if one got no verdict. Without
-    `may_split` they always stay, and the list of bugs is not changed. The jobs in `but_for` are
-    not replayed.
+    Such failures were never that bug, so they become a new one. Raises NotFixedError if they must
+    stay in the bug, as when they are all that it had before a merge, or if one got no verdict.
+    Without `may_split` they always stay, and the list of bugs is not changed. The jobs in `but_for`
+    are not replayed.
     """
     sorting = _Sorting(client, bug, fixed, site, may_split)
     sorting.pass_over(but_for)
-    if may_split and any(each.is_packed for each in client.bug(bug.bug).failures):
-        sorting.unpack()
+    if any(each.is_packed for each in client.bug(bug.bug).failures):
+        sorting.unpack(bug.bug)
     failures = client.bug(bug.bug).failures
     roads = {each.shape: each.job for each in failures if each.shape not in (None, bug.shape)}
     results = {job: client.status(job).result or "" for job in roads.values() if job not in but_for}
@@ -99,10 +118,11 @@ def sort_leftovers(
     sorting.set_apart(results, _REPLAYS_OF_A_ROAD, "road")
     sorting.replay_originals(failures)
     sorting.replay_originals(client.bug(bug.bug).failures)  # those that have come meanwhile
-    sorting.replay_what_stays_packed()
+    sorting.replay_what_stays_packed(client.bug(bug.bug).failures)
     sorting.require_replays()
+    owed = sorting.replay_unsorted()
     sorting.require_verdicts()
-    return " ".join(sorting.told)
+    return Sorted(" ".join(sorting.told), owed)
 
 
 class _Sorting:
@@ -116,7 +136,7 @@ class _Sorting:
         self._site = site
         self._may_split = may_split
         self._handled = {bug.job}  # the jobs that were replayed, or have gone to an open bug
-        self._owed: set[str] = set()  # those that got no verdict
+        self._unjudged: set[str] = set()
         self._cut_short: set[str] = set()
         self._unreplayable: dict[str, int] = {}  # how many failures each of these stands for
         self._traces = {client.status(bug.job).trace or ""}  # that were replayed
@@ -124,8 +144,9 @@ class _Sorting:
     def pass_over(self, jobs: Collection[str]) -> None:
         self._handled.update(jobs)
 
-    def unpack(self) -> None:
-        if not self._client.unpack_duplicates(self._bug, self._site.deadline_s):
+    def unpack(self, bug_or_class: str) -> None:
+        deadline_s = self._site.deadline_s
+        if self._may_split and not self._client.unpack_duplicates(bug_or_class, deadline_s):
             raise NotFixedError("inconclusive", _NO_TIME_FOR_PACKS)
 
     def set_apart(
@@ -139,7 +160,7 @@ class _Sorting:
             jobs, cut_short = [*jobs, *more.failing], [*cut_short, *more.cut_short]
             unjudged = [*unjudged, *more.unjudged]
             unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
-        self._owed.update(unjudged)
+        self._unjudged.update(unjudged)
         self._cut_short.update(cut_short)
         self._unreplayable |= dict.fromkeys(unreplayable, 1)
         if jobs and not self._may_split:
@@ -153,7 +174,7 @@ class _Sorting:
         try:
             return self._client.split(self._bug, jobs, with_roads=with_roads, is_news=is_news)
         except BadInputError:
-            staying = {each.job for each in self._client.bug(self._bug).failures}
+            staying = {each.job for each in self._client.bug(self._bug).possible_failures}
             taken = self._client.bug(next((job for job in jobs if job not in staying), jobs[0]))
             left = sorted({*jobs} - {each.job for each in taken.failures})
             if staying.issuperset(jobs) or taken.bug.state == "unsorted" or len(left) == len(jobs):
@@ -192,10 +213,39 @@ class _Sorting:
                 with suppress(BadInputError):  # only its result is left
                     client.submit(client.fetch(traces[job]), f"leftover {job}")
 
-    def replay_what_stays_packed(self) -> None:
+    def replay_unsorted(self) -> list[str]:
+        """Replays the unsorted duplicates that the bug explains, and returns those that it owes."""
+        client = self._client
+
+        def unhandled() -> list[UnsortedDuplicate]:
+            unsorted = client.bug(self._bug).unsorted
+            return [each for each in unsorted if each.failure.job not in self._handled]
+
+        def due() -> list[Failure]:
+            return [each.failure for each in unhandled() if absent.issuperset(each.rivals)]
+
+        if not (unsorted := unhandled()):
+            return []
+        absent = self._absent_among({job for each in unsorted for job in each.rivals})
+        for row in (each for each in due() if each.is_packed):
+            self.unpack(row.job)
+        self.replay_originals(failures := due())
+        self.replay_what_stays_packed(failures)
+        self._handled.update(jobs := {each.job for each in failures})
+        cut_short = jobs & self._cut_short  # no fix closes these, so they need no bug of their own
+        self._unjudged -= cut_short
+        return sorted(cut_short.union(each.failure.job for each in unhandled()))
+
+    def _absent_among(self, jobs: set[str]) -> set[str]:
+        """Those of these jobs whose results do not fail on the fixed build."""
+        results = {job: self._client.status(job).result or "" for job in sorted(jobs)}
+        left = self._site.still_failing(results, self._fixed, _REPLAYS_OF_A_RIVAL)
+        return jobs.difference(left.failing, left.unjudged)
+
+    def replay_what_stays_packed(self, failures: Sequence[Failure]) -> None:
         """Replays the packed failures that the bug lists no job for, such as its spot checks."""
         client, blobs = self._client, dict[str, str]()
-        for packed in self._unreplayed_packed_ids():
+        for packed in self._unreplayed_packed_ids(failures):
             if time.monotonic() > self._site.deadline_s:
                 raise NotFixedError("inconclusive", _NO_TIME_FOR_PACKS)
             blobs[packed] = client.submit(client.fetch(packed), minimize=False).trace
@@ -214,9 +264,8 @@ class _Sorting:
             reason = f"the packed trace {owed[0]} got no verdict on this build"
             raise NotFixedError("inconclusive", reason)
 
-    def _unreplayed_packed_ids(self) -> Iterator[str]:
+    def _unreplayed_packed_ids(self, failures: Sequence[Failure]) -> Iterator[str]:
         client, replayed = self._client, {trace[:TRACE_DIGITS] for trace in self._traces}
-        failures = client.bug(self._bug).failures
         for alike in (it for it in failures if it.is_packed and it.job not in self._handled):
             # The version of the record that stands for a class is the count of all its failures.
             found, kept = client.status(alike.job).version, [*self._kept_ids_of(alike.job)]
@@ -248,7 +297,8 @@ class _Sorting:
         parts = (jobs[at : at + MAX_SPLIT_JOBS] for at in range(0, len(jobs), MAX_SPLIT_JOBS))
         with suppress(BadInputError):
             if self._may_split:
-                muted, made = self._client.bug(self._bug).bug.muted, [*map(self._split, parts)]
+                before, made = self._client.bug(self._bug), [*map(self._split, parts)]
+                muted = before.bug.muted if {*jobs}.isdisjoint(before.beyond_mute) else ""
                 for each in made if muted else ():  # nothing shows that they are of another bug
                     self._client.edit(each.bug, BugEdit(muted=muted))
                 return " and ".join(each.bug for each in made)
@@ -271,9 +321,9 @@ class _Sorting:
         raise NotFixedError("inconclusive", ". ".join([reason, *self.told]).rstrip("."))
 
     def require_verdicts(self) -> None:
-        untested = sorted(self._owed)
+        untested = sorted(self._unjudged)
         # While any other is owed a verdict the bug stays open, and these may as well stay in it.
-        if self._owed <= self._cut_short and (made := self._leave_open(untested)):
+        if self._unjudged <= self._cut_short and (made := self._leave_open(untested)):
             left = counted(len(untested), "failure")
             self.told.append(f"Cut short by another bug, and left open as bug {made}: {left}.")
         elif untested:

@@ -46,14 +46,12 @@ class Mutes:
             case Merged(bug):
                 self._merged_unix_s[bug] = entry.unix_s
 
-    def uncovered(self, bug: str, failures: Sequence[Failure]) -> str | None:
-        """The job of one of a muted bug's results that the mute does not cover."""
+    def uncovered(self, bug: str, failures: Sequence[Failure]) -> list[str]:
+        """The jobs of those of a muted bug's results that the mute does not cover."""
         results = [each for each in failures if each.shape]
         meant = {self._triggers[each.job] for each in results if self._was_meant(bug, each)}
-        for each in results:
-            if not any(trigger.covers(self._triggers[each.job]) for trigger in meant):
-                return each.job
-        return None
+        jobs = (each.job for each in results)
+        return [job for job in jobs if not any(it.covers(self._triggers[job]) for it in meant)]
 
     def _was_meant(self, bug: str, result: Failure) -> bool:
         """Whoever merges a bug into a muted one means to mute the results that it has."""

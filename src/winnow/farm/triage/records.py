@@ -131,6 +131,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     repeat: int = 1  # for how many rounds its best result is played at most
     second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
+    owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
 
     def is_of(self, target: str) -> bool:
         return target == self.target or target in self.other_targets
@@ -204,9 +205,22 @@ class BugListing(Struct, frozen=True):
     runs: RunTally = RunTally()  # of the fuzzing since that time
 
 
+class UnsortedDuplicate(Struct, frozen=True):
+    """A failure that a bug's results explain, though they are too few or other bugs' do too."""
+
+    failure: Failure
+    rivals: tuple[str, ...]  # for each of those other bugs, the job of one such result
+
+
 class BugDetail(Struct, frozen=True):
     bug: Bug
     failures: list[Failure]  # newest first
+    unsorted: list[UnsortedDuplicate] = []
+    beyond_mute: list[str] = []  # if it is muted, the jobs of results that this does not cover
+
+    @property
+    def possible_failures(self) -> list[Failure]:
+        return [*self.failures, *(each.failure for each in self.unsorted)]
 
 
 class MergeRequest(Struct, frozen=True, forbid_unknown_fields=True):

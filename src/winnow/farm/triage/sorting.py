@@ -200,18 +200,38 @@ class Sorter:
 
         A duplicate becomes unsorted when a fix splits the results that explained it.
         """
-        member = self._members.get(job)
-        if member and member.failure.state == "duplicate" and self._pile_of[job] == member.group:
-            explaining = self._explanations.of(member.look_alikes, member.traits)
-            return bug in (member.group, *map(self.bug_of, explaining))
+        if (member := self._members.get(job)) and self._is_unsorted_duplicate(member):
+            explaining = self._bugs_that_explain(member.look_alikes, member.traits)
+            return bug in (member.group, *explaining)
         return self.bug_of(job) == bug
 
     def possible_bugs_of(self, job: str) -> set[str | None]:
         """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
         member = self._members[job]
         jobs = self._explanations.of(member.look_alikes, member.traits)
-        is_unsorted = member.failure.state == "duplicate" and self._pile_of[job] == member.group
+        is_unsorted = self._is_unsorted_duplicate(member)
         return {*map(self.bug_of, jobs if is_unsorted and len(jobs) > 1 else [job])}
+
+    def unsorted_duplicates(self, bug: str) -> list[records.UnsortedDuplicate]:
+        """The failures that may be of this bug, though they are not listed under it."""
+        explained_by, found = cache(self._bugs_that_explain), []
+        looks = {self._members[it.job].look_alikes for it in self.failures(bug) if it.shape}
+        alike = (self._members[job] for each in looks for job in self._ended[each])
+        for member in filter(self._is_unsorted_duplicate, alike):
+            if bug in (results := explained_by(member.look_alikes, member.traits)):
+                rivals = tuple(sorted(job for other, job in results.items() if other != bug))
+                found.append(records.UnsortedDuplicate(member.failure, rivals))
+        return sorted(found, key=lambda each: _order_of(each.failure), reverse=True)
+
+    def _is_unsorted_duplicate(self, member: _Member) -> bool:
+        failure = member.failure
+        return failure.state == "duplicate" and self._pile_of[failure.job] == member.group
+
+    def _bugs_that_explain(self, look_alikes: LookAlikes, traits: Traits) -> dict[str | None, str]:
+        """Gives for each of them the job of its best result that does so."""
+        results = (self._members[job].failure for job in self._explanations.of(look_alikes, traits))
+        best_last = sorted(results, key=lambda each: (_size_of(each), each.job), reverse=True)
+        return {self.bug_of(each.job): each.job for each in best_last}
 
     def runs_since(self, since_unix_s: float) -> int:
         """Counts the failing runs of that time. One that has had several searches counts once."""

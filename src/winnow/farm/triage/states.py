@@ -115,6 +115,7 @@ class BugStates:
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
         self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._reproduced_by: dict[str, _Checks] = {}  # by job
+        self._owing: set[tuple[FixCheck, float]] = set()  # clean checks that left duplicates out
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
         # The build of each controller's latest night, until a campaign is begun on another.
@@ -139,6 +140,8 @@ class BugStates:
                         self._reproduced_by.setdefault(job, []).append((check, entry.unix_s))
                 else:
                     self._notes[bug].checks.append((check, entry.unix_s))
+                if jobs and check.verdict == "fixed":
+                    self._owing.add((check, entry.unix_s))
                 self._note_build(check.checked_build, entry.unix_s)
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
@@ -199,7 +202,10 @@ class BugStates:
         notes = self._notes.get(bug.bug) or _Notes()
         parts = self._parts_before_the_merge(notes, failures, pile_of)
         found = notes.since_its_merge(self._checks_that_reproduced(failures))
-        checks = _in_order([*_check_that_fixed_all(parts), *notes.checks, *found])
+        # Two parts may each have left a duplicate to the other, which the merge has now listed.
+        owing = [it for it in parts if self._owes_replays(it.checks)]
+        merged_fix = [] if len(owing) > 1 else _check_that_fixed_all(parts)
+        checks = _in_order([*merged_fix, *notes.checks, *found])
         seen = _sightings(failures, checks)
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         is_fixed = bool(news) and news[-1].event == "fixed"
@@ -229,8 +235,12 @@ class BugStates:
             checked_unix_s=checked_unix_s,
             split_unix_s=notes.split_unix_s,
             returns=self._returns(failures, chain(notes.checks, *notes.checks_of_piles.values())),
+            owes_replays=self._owes_replays(checks),
         )
         return completed, news
+
+    def _owes_replays(self, checks: _Checks) -> bool:
+        return not self._owing.isdisjoint(_clean(checks)[-1:])
 
     def is_shown_in(self, build: Build, bug: str, failures: Sequence[Failure]) -> bool:
         checks = chain(*self._checks_by_pile(bug).values(), self._checks_that_reproduced(failures))

@@ -39,8 +39,10 @@ async def list_bugs(
 @router.get("/{bug}")
 async def show_bug(bugs: Bugs, bug: Id) -> records.BugDetail:
     """Show a bug and its failures. The id of a merged bug gives the bug that it was merged into."""
-    found = bugs.bug(bug)
-    return records.BugDetail(found, bugs.sorter.failures(found.bug))
+    found, sorter = bugs.bug(bug), bugs.sorter
+    failures = sorter.failures(found.bug)
+    beyond_mute = sorter.mutes.uncovered(found.bug, failures) if found.muted else []
+    return records.BugDetail(found, failures, sorter.unsorted_duplicates(found.bug), beyond_mute)
 
 
 @router.get("/{bug}/duplicates")
@@ -59,7 +61,7 @@ async def list_duplicates(
 @router.post("/{bug}/unpack")
 async def unpack(farm: Farm, bugs: Bugs, _: Submitter, bug: Id) -> Unpacked:
     """Give a few more of the bug's packed duplicates jobs, so that a fix can be checked on them."""
-    return Unpacked(await duplicates.unpack_duplicates(farm.coordinator, bugs, bugs.bug(bug).bug))
+    return Unpacked(await duplicates.unpack_duplicates(farm.coordinator, bugs, bug))
 
 
 @router.post("/{bug}/merge")
@@ -86,7 +88,8 @@ async def note_check(
     """Record whether a build has fixed this bug, as `winnow fixed` or a night's fuzzing found.
 
     Nothing else marks a bug as fixed. `jobs` are the whole ids, with commas between them, of the
-    jobs whose failures the check has reproduced.
+    jobs whose failures the check has reproduced. For a clean check, they are those of unsorted
+    duplicates that it has left to a later one.
     """
     key = digest(key, repr(check), jobs)  # as with edits, a key stands only for the same request
     return await bugs.note_check(bug, check, key, token.name, tuple(filter(None, jobs.split(","))))
