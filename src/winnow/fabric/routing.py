@@ -42,6 +42,14 @@ class KernelRoute(NamedTuple):
         return Rule(0, self.prefix_bits, match, actions)
 
 
+def by_preference(routes: Sequence[KernelRoute]) -> list[KernelRoute]:
+    return sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
+
+
+def route_to(address: int, preferred_first: Sequence[KernelRoute]) -> KernelRoute | None:
+    return next((it for it in preferred_first if address & it.mask == it.prefix), None)
+
+
 class _Fate(IntEnum):
     ARRIVES = 0
     IS_LOST = 1
@@ -91,8 +99,7 @@ class RoutedNetwork(Network):
 
     def routes_of(self, switch: int) -> list[KernelRoute]:
         if switch not in self._routes:
-            routes = self._read_routes(switch)
-            self._routes[switch] = sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
+            self._routes[switch] = by_preference(self._read_routes(switch))
         return self._routes[switch]
 
     def choice_at(self, switch: int, address: int) -> _Choice:
@@ -104,7 +111,7 @@ class RoutedNetwork(Network):
         return self._choices[switch, address]
 
     def _choose(self, switch: int, address: int) -> _Choice:
-        route = next((it for it in self.routes_of(switch) if address & it.mask == it.prefix), None)
+        route = route_to(address, self.routes_of(switch))
         if route is None:
             return _Choice(_Fate.IS_LOST)
         ways = ((self._fate_beyond(switch, port, address), port) for port in route.ports)

@@ -111,6 +111,26 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
     assert summary.outcome.ending == "clean"
 
 
+def test_a_route_with_no_gateway_that_no_host_is_reached_by_costs_no_verdict(
+    tmp_path: Path,
+) -> None:
+    script = f"{ROUTE.replace('default', '10.0.0.0/8')}; ip route add default dev eth1"
+    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
+
+
+def test_a_router_that_sets_its_own_mac_address_still_reaches_its_neighbour(tmp_path: Path) -> None:
+    serves = f"{sys.executable} -c 'from socket import *; create_server((\"\", 179)).accept()'"
+    script = f"ip link set eth1 address 02:00:00:00:00:0{{{{ switch }}}}; {serves}"
+    ports = 'ports.bgp = { port = 179, framing = "opaque" }\n[check]'
+    calls = (
+        f"{sys.executable} -c 'import socket; socket.create_connection((\"100.64.1.3\", 179), 4)'"
+    )
+    summary = run(
+        tmp_path, TARGET.replace("[check]", ports) % (script, ONLY_CRASHES), shell(1, calls)
+    )
+    assert (summary.inputs, summary.failed_inputs) == (1, ())
+
+
 @pytest.mark.parametrize(
     ("script", "named"),
     [
@@ -126,6 +146,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
             "a port in a bridge",
         ),
         (f"{ROUTE}; echo 0 > /proc/sys/net/ipv4/ip_forward", "forwarding switched off"),
+        ("ip route add default dev eth1", "a route with no gateway to 10.0.0.2"),
     ],
     ids=[
         "correct by a rule",
@@ -137,6 +158,7 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
         "the local table",
         "a bridge",
         "no forwarding",
+        "no gateway",
     ],
 )
 def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(
@@ -171,7 +193,10 @@ def test_what_does_not_go_with_routers_is_refused_by_its_name(
         run(tmp_path, text, line or {"do": "settle"}, spec=spec)
 
 
-BY_BOTH_LINKS = "ip route add default nexthop dev eth1 nexthop dev eth9"
+BY_BOTH_LINKS = (
+    "ip route add default nexthop via {{ links[0].neighbour_address }}"
+    " nexthop via {{ links[1].neighbour_address }}"
+)
 SKIP_DEAD_LINKS = "echo 1 > /proc/sys/net/ipv4/conf/all/ignore_routes_with_linkdown"
 
 
@@ -190,14 +215,19 @@ def test_a_next_hop_over_a_failed_link_is_used_as_a_stock_kernel_would(
 
 
 def test_a_next_hop_into_the_loopback_is_a_blackhole_beside_a_good_one(tmp_path: Path) -> None:
-    script = "ip route add default nexthop dev eth1 nexthop dev lo"
+    script = "ip route add default nexthop via {{ links[0].neighbour_address }} nexthop dev lo"
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).violation
 
 
-def test_a_route_that_names_only_a_next_hop_object_is_followed(tmp_path: Path) -> None:
-    script = """echo 0 > /proc/sys/net/ipv4/nexthop_compat_mode
-ip nexthop add id 1 dev eth1; ip nexthop add id 2 group 1; ip route add default nhid 2"""
-    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
+@pytest.mark.parametrize(
+    ("via", "ending"), [("via {{ links[0].neighbour_address }}", "clean"), ("", "unknown")]
+)
+def test_a_route_that_names_only_a_next_hop_object_is_followed(
+    tmp_path: Path, via: str, ending: str
+) -> None:
+    script = f"""echo 0 > /proc/sys/net/ipv4/nexthop_compat_mode
+ip nexthop add id 1 {via} dev eth1; ip nexthop add id 2 group 1; ip route add default nhid 2"""
+    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == ending
 
 
 def test_a_datagram_from_a_declared_port_arrives_from_that_port(tmp_path: Path) -> None:

@@ -12,6 +12,7 @@ import struct
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from ipaddress import ip_address
 from math import inf
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ SOCK_DIAG = 4
 LOOPBACK_INDEX = 1
 
 Address = tuple[str, int]
+_Hop = tuple[int, bytes]  # an interface, and any gateway
 
 _HEADER = struct.Struct("=IHH8x")  # length, type and flags
 _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
@@ -34,8 +36,8 @@ _IGNORE_ROUTES_WITH_LINKDOWN, _NO_OWN_ADDRESS = 29, 1
 _UP, _NO_ARP, _CARRIER = 0x1, 0x80, 0x10000
 _GET_NEXT_HOP, _OBJECTS_ID, _OBJECTS_GROUP, _OBJECTS_INTERFACE = 106, 1, 2, 5
 _GET_SETTINGS, _SETTINGS_OF, _IGNORES_LINKDOWN, _ALL_INTERFACES = 82, 1, 6, 0xFFFFFFFF
-_FORWARDS = 2
-_SHARED_MAC = bytes.fromhex("02574e4e5700")
+_FORWARDS, _OBJECTS_GATEWAY = 2, 6
+SHARED_MAC = bytes.fromhex("02574e4e5700")
 _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
 _NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
@@ -54,6 +56,12 @@ class SocketDetails(NamedTuple):
     unread_bytes: int
     inode: int
     keepalive_in_s: float = inf  # until it next probes its peer, if it has SO_KEEPALIVE
+
+
+class NextHop(NamedTuple):
+    route: tuple[int, int, int]  # by its prefix, the prefix's length and its metric
+    interface: int
+    gateway: str  # or "" if it has none
 
 
 def _ask(kernel: socket.socket, kind: int, flags: int, body: bytes) -> list[bytes]:
@@ -98,7 +106,7 @@ def free_of_timers(kernel: socket.socket, index: int) -> None:
     """
     of_ipv4 = _attribute(_IPV4_SETTINGS, _attribute(_IGNORE_ROUTES_WITH_LINKDOWN, 1))
     of_ipv6 = _attribute(_IPV6_ADDRESS_MODE, bytes([_NO_OWN_ADDRESS]))
-    end = _link(index, _NO_ARP) + _attribute(_MAC, _SHARED_MAC)
+    end = _link(index, _NO_ARP) + _attribute(_MAC, SHARED_MAC)
     for family, settings in ((socket.AF_INET, of_ipv4), (socket.AF_INET6, of_ipv6)):
         try:
             of_family = _attribute(_OF_FAMILIES, _attribute(family, settings))
@@ -175,8 +183,7 @@ def live_routes(kernel: socket.socket) -> Iterator[tuple[int, int, int, list[int
         if table != _MAIN_TABLE:
             continue
         details = _details_of(route)
-        hops = [_NEXT_HOP.unpack_from(it)[2] for it in _parts(details.get(_NEXT_HOPS, b""))]
-        hops = hops or objects.get(_number(details, _NEXT_HOP_ID), [_number(details, _INTERFACE)])
+        hops = [interface for interface, _ in _hops_of(details, objects)]
         # The kernel's own routes are for the hosts, which Winnow attaches.
         needs_carrier = skips_linkdown or author == _BY_THE_KERNEL
         live = [it for it in hops if it in has_carrier and (has_carrier[it] or not needs_carrier)]
@@ -189,16 +196,36 @@ def _number(details: dict[int, bytes], kind: int) -> int:
     return int.from_bytes(details.get(kind, b""), sys.byteorder)
 
 
-def gateways(kernel: socket.socket) -> Iterator[tuple[int, str]]:
-    """Yields the interface and the gateway of each next hop that has one."""
-    for details in map(_details_of, _all_routes(kernel)):
-        hops = [
-            (_NEXT_HOP.unpack_from(it)[2], _attributes_in(it[_NEXT_HOP.size :]))
-            for it in _parts(details.get(_NEXT_HOPS, b""))
-        ]
-        for index, hop in hops or [(_number(details, _INTERFACE), details)]:
-            if _GATEWAY in hop:
-                yield index, socket.inet_ntoa(hop[_GATEWAY])
+def _hops_of(details: dict[int, bytes], objects: dict[int, list[_Hop]]) -> list[_Hop]:
+    hops = [
+        (_NEXT_HOP.unpack_from(it)[2], _attributes_in(it[_NEXT_HOP.size :]).get(_GATEWAY, b""))
+        for it in _parts(details.get(_NEXT_HOPS, b""))
+    ]
+    only = _number(details, _INTERFACE), details.get(_GATEWAY, b"")
+    return hops or objects.get(_number(details, _NEXT_HOP_ID), [only])
+
+
+def next_hops(kernel: socket.socket) -> Iterator[NextHop]:
+    """Yields the next hops of all the routes of the main table."""
+    objects = _next_hop_objects(kernel)
+    for route in _all_routes(kernel):
+        prefix_bits, table, *_ = _ROUTE.unpack_from(route)
+        details = _details_of(route)
+        prefix, metric = int.from_bytes(details.get(_DESTINATION, b"")), _number(details, _METRIC)
+        for index, packed in _hops_of(details, objects) if table == _MAIN_TABLE else ():
+            gateway = str(ip_address(packed)) if packed else ""
+            yield NextHop((prefix, prefix_bits, metric), index, gateway)
+
+
+def mac_addresses(kernel: socket.socket) -> dict[int, bytes]:
+    return {
+        struct.unpack_from("=4xi", link)[0]: _attributes_in(link[len(_link(0)) :]).get(_MAC, b"")
+        for link in _ask(kernel, _GET_LINK, _DUMP, _link(0))
+    }
+
+
+def set_mac_address(kernel: socket.socket, index: int, mac: bytes) -> None:
+    _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, _link(index) + _attribute(_MAC, mac))
 
 
 def flags_of_interfaces(kernel: socket.socket) -> dict[int, int]:
@@ -230,8 +257,8 @@ def interfaces_that_do_not_forward(kernel: socket.socket) -> set[int]:
     return {_number(it, _SETTINGS_OF) for it in settings if not _number(it, _FORWARDS)}
 
 
-def _next_hop_objects(kernel: socket.socket) -> dict[int, list[int]]:
-    """The interfaces of each next-hop object or group, by its id."""
+def _next_hop_objects(kernel: socket.socket) -> dict[int, list[_Hop]]:
+    """The hops of each next-hop object or group, by its id."""
     try:
         answers = _ask(kernel, _GET_NEXT_HOP, _DUMP, bytes(8))
     except OSError as error:
@@ -244,10 +271,11 @@ def _next_hop_objects(kernel: socket.socket) -> dict[int, list[int]]:
         group = objects[number].get(_OBJECTS_GROUP, b"")
         return [member for (member,) in struct.iter_unpack("=I4x", group)] or [number]
 
-    return {
-        number: [_number(objects.get(it, {}), _OBJECTS_INTERFACE) for it in members_of(number)]
-        for number in objects
-    }
+    def hop_of(number: int) -> _Hop:
+        details = objects.get(number, {})
+        return _number(details, _OBJECTS_INTERFACE), details.get(_OBJECTS_GATEWAY, b"")
+
+    return {number: list(map(hop_of, members_of(number))) for number in objects}
 
 
 def detour_from_the_main_table(kernel: socket.socket) -> str:

@@ -13,11 +13,12 @@ address of its port, so that the router has a connected route to it.
 
 import os
 import socket
-from collections.abc import Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import ExitStack, closing, suppress
+from ipaddress import IPv4Address
 from itertools import chain
 
-from winnow.fabric.routing import KernelRoute
+from winnow.fabric.routing import KernelRoute, by_preference, route_to
 from winnow.testbed.isolation import netlink
 from winnow.testbed.isolation.namespaces import Namespaces
 from winnow.testbed.isolation.stacks import PrivateStack, StackSocket
@@ -54,6 +55,7 @@ class RouterKernel:
         self.news = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
         self._carriers = {end.port: False for end in self.plan.ends}
         self._hosts: Mapping[int, str] = {}
+        self._macs = {_FIRST_INDEX + port: netlink.SHARED_MAC for port in self._carriers}
         self._add_interfaces()
         netlink.subscribe_to_routes(self.news)
 
@@ -106,7 +108,7 @@ class RouterKernel:
             for prefix, prefix_bits, metric, interfaces in netlink.live_routes(self._near)
         ]
 
-    def unmodelled_forwarding(self) -> str:
+    def unmodelled_forwarding(self, hosts: Collection[str]) -> str:
         """Names what makes this router forward otherwise than `routes` says, if anything does."""
         if any(
             it - _FIRST_INDEX in self._carriers
@@ -118,13 +120,31 @@ class RouterKernel:
             for index, name, kind in netlink.live_interfaces(self._near)
             if kind != "dummy" and index - _FIRST_INDEX not in self._carriers
         )
-        neighbours = {**self._hosts, **{it.port: it.neighbour_address for it in self.plan.links}}
-        gateways = (
-            f"a route by {gateway}, which is not the far end of its link"
-            for index, gateway in netlink.gateways(self._near)
-            if neighbours.get(index - _FIRST_INDEX, gateway) != gateway
-        )
-        return netlink.detour_from_the_main_table(self._near) or next(chain(devices, gateways), "")
+        others = chain(devices, self._odd_next_hops(hosts))
+        return netlink.detour_from_the_main_table(self._near) or next(others, "")
+
+    def _odd_next_hops(self, hosts: Collection[str]) -> Iterator[str]:
+        """On a real link, these work only if somebody answers ARP for another's address."""
+        routers = {it.port: it.neighbour_address for it in self.plan.links}
+        neighbours, unaddressed = {**self._hosts, **routers}, set()
+        for route, index, gateway in netlink.next_hops(self._near):
+            if gateway and neighbours.get(index - _FIRST_INDEX, gateway) != gateway:
+                yield f"a route by {gateway}, which is not the far end of its link"
+            elif not gateway and index - _FIRST_INDEX in routers:
+                unaddressed.add(route)
+        routes = by_preference(self.routes()) if unaddressed else []
+        for host in hosts if unaddressed else ():
+            taken = route_to(int(IPv4Address(host)), routes)
+            if taken and (taken.prefix, taken.prefix_bits, taken.metric) in unaddressed:
+                yield f"a route with no gateway to {host} by a link to another router"
+
+    def follow_mac_addresses(self) -> None:
+        """A link has no ARP, so its far end must take any address that the router gives its own."""
+        for index, mac in netlink.mac_addresses(self._near).items():
+            if self._macs.get(index, mac) != mac:
+                self._macs[index] = mac
+                with suppress(OSError):  # the router has just deleted the interface
+                    netlink.set_mac_address(self._far, index, mac)
 
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
         """A route discards traffic if any of its interfaces, such as the loopback, is no port."""

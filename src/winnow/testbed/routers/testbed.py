@@ -64,7 +64,10 @@ class RouterTestbed(Testbed):
         ports = resources.enter_context(Ports(self.layout.fixed_ports))
         addresses = Addresses(self.layout, ports, has_fronts=False)
         judges_routes = bool({*self.target.check.invariants} - {*AT_ONCE})
-        wiring = RouterWiring(addresses, self.exchange, self._kernels, judges_routes=judges_routes)
+        hosts = [each.ip for each in self.topology.hosts]
+        wiring = RouterWiring(
+            addresses, self.exchange, self._kernels, hosts, judges_routes=judges_routes
+        )
         try:
             for switch, plan in self._plans.items():
                 kernel = self._kernels[switch] = RouterKernel(plan, namespaces, resources)
@@ -78,6 +81,7 @@ class RouterTestbed(Testbed):
 
     def _note_routes(self, switch: int) -> None:
         self._kernels[switch].discard_news()
+        self._kernels[switch].follow_mac_addresses()
         self.network.note_routes(switch)
         self.network.note_shut_ports(switch, self._kernels[switch].shut_ports())
 

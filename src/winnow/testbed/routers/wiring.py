@@ -5,7 +5,7 @@ the outside of router 3, where Winnow has router 1's address. A router's process
 so a call is taken to be from the process that has the same port itself.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import partial
 from socket import socket
 
@@ -31,11 +31,12 @@ class RouterWiring(ProcessWiring):
         addresses: Addresses,
         exchange: Exchange,
         kernels: dict[int, RouterKernel],
+        hosts: Collection[str],
         *,
         judges_routes: bool,
     ) -> None:
         super().__init__(addresses, exchange)
-        self._kernels = kernels
+        self._kernels, self._hosts = kernels, hosts
         self._judges_routes = judges_routes
         self._datagrams = Datagrams(
             partial(next, self.numbers), self.note_use, addresses.layout.channels
@@ -95,7 +96,7 @@ class RouterWiring(ProcessWiring):
     def why_unfaithful(self) -> str:
         """The main table may then show a black hole that is none, or hide one."""
         for switch, kernel in self._kernels.items() if self._judges_routes else ():
-            if what := kernel.unmodelled_forwarding():
+            if what := kernel.unmodelled_forwarding(self._hosts):
                 return (
                     f"router {switch} has {what}, which Winnow cannot judge (it follows only the "
                     "main IPv4 table, from port to port)"
