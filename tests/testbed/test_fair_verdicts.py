@@ -43,7 +43,6 @@ from winnow.trace.topologies.topology_file import load_topology
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
 POWER_LOSS = {"do": "switch-power-loss", "switch": 1}
 AT_NEWS_OF_A_PORT = "note_port(switch, body[8:])"
-_LEAVES_NO_SIGN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no table lists it")
 
 
 def test_a_signal_that_winnow_ignores_still_reaches_the_controller(tmp_path: Path) -> None:
@@ -201,7 +200,7 @@ else:
     ("kind", "name", "is_reset"),
     [
         ("SOCK_STREAM", "TCP", False),
-        pytest.param("SOCK_STREAM", "TCP", True, marks=_LEAVES_NO_SIGN),
+        ("SOCK_STREAM", "TCP", True),
         ("SOCK_DGRAM", "UDP", False),
     ],
 )
@@ -230,6 +229,60 @@ signal.signal(signal.SIGUSR2, call)
         assert f"cannot stop {name}" in verdict_of(trace)
     if name == "TCP":
         assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
+
+
+def _resetting_its_calls(host: str, afterwards: str) -> Target:
+    meet = f"""import contextlib, threading
+family = socket.AF_INET6 if ":" in "{host}" else socket.AF_INET
+back_door = socket.create_server(("{host}", 0), family=family)
+def serve():
+    while True:
+        taken, _ = back_door.accept()
+        with contextlib.suppress(OSError):
+            taken.send(b"x"), taken.recv(1)
+        {afterwards}
+def call(*_):
+    with socket.create_connection(("{host}", int(os.readlink("port-1")))) as caller:
+        caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, pack("ii", 1, 0))
+        caller.recv(1)
+threading.Thread(target=serve, daemon=True).start()
+os.symlink(str(back_door.getsockname()[1]), "port-" + os.environ["ME"])
+signal.signal(signal.SIGUSR2, call)
+"""
+    target = patched(router(), "HABITS = ", f"{meet}HABITS = ")
+    return replace(target, replicas=2, env=target.env | {"ME": "{replica}"})
+
+
+_COMPUTES = "{python}", "-c", "import time\nwhile time.process_time() < 0.3: pass"
+_CALL = (
+    {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]},
+    SETTLE,
+    {"do": "run", "replica": 0, "command": _COMPUTES},
+    SETTLE,
+)
+_CUT, _HEAL = ({"do": do, "replica": 0} for do in ("partition", "heal"))
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "::1"])
+def test_a_call_that_is_served_and_reset_across_a_partition_in_a_shared_network_costs_the_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, host: str
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    target = _resetting_its_calls(host, "taken.close()")
+    assert "cannot stop TCP" in verdict_of(run(tmp_path, target, _CUT, SETTLE, *_CALL, _HEAL))
+    resets = POWER_LOSS, {"do": "switch-up", "switch": 1}
+    trace = run(tmp_path, target, *_CALL, _CUT, SETTLE, *resets, SETTLE, _HEAL)
+    assert verdict_of(trace) == "clean"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither listed nor freed")
+def test_a_reset_call_across_a_partition_is_noticed_though_its_server_keeps_the_socket(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    target = _resetting_its_calls("127.0.0.1", "pass")
+    for _ in range(10):  # a look may fall within the call by chance
+        assert "cannot stop TCP" in verdict_of(run(tmp_path, target, _CUT, SETTLE, *_CALL, _HEAL))
 
 
 def test_a_process_that_blocks_all_signals_may_exit_on_a_full_disk(tmp_path: Path) -> None:
@@ -449,6 +502,14 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         ("try: [].pop()\n    except Exception: raise", "may have died"),
         ("try: [].pop()\n    except IndexError: traceback.print_exc()", "clean"),
         ("os.system(f'echo 1/0 > hook.py; {sys.executable} hook.py')", "clean"),
+        (
+            "try: [].pop()\n    except (KeyboardInterrupt, asyncio.CancelledError): pass",
+            "have died",
+        ),
+        ("try: [].pop()\n    except json.JSONDecodeError: traceback.print_exc()", "may have died"),
+        ("try: json.loads('')\n    except (OSError, socket.herror): print('bye')", "may have died"),
+        ("try: open('')\n    except socket.error: traceback.print_exc()", "clean"),
+        ("try: json.loads('')\n    except json.JSONDecodeError: traceback.print_exc()", "clean"),
     ],
     ids=[
         "dies",
@@ -458,6 +519,11 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         "raises again",
         "catches",
         "runs a script that dies",
+        "catches a library's others",
+        "would log a library's others",
+        "dies of a library's error",
+        "catches by an alias",
+        "catches a library's error",
     ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(
@@ -556,6 +622,14 @@ _UNCARRIED = {
     ),
     "UDP by IPv6": (f"{_UDP6}; door.bind(('::1', 7000))", f"{_UDP6}.sendto(b'x', ('::1', 7000))"),
     "multicast": (f"{_UDP}; door.bind(('', 7000))", f"{_UDP}.sendto(b'x', ('224.0.0.1', 7000))"),
+    "sent multicast": (  # to a group that only the receiver has joined
+        f"{_UDP}; door.bind(('', 7000)); door.setsockopt(0, 35, bytes([239, 1, 2, 3] + [0] * 4))",
+        f"{_UDP}.sendto(b'x', ('239.1.2.3', 7000))",
+    ),
+    "broadcast": (
+        f"{_UDP}; door.bind(('', 7000))",
+        f"(it := {_UDP}).setsockopt(1, 6, 1); it.sendto(b'x', ('127.255.255.255', 7000))",
+    ),
 }
 
 
@@ -577,11 +651,20 @@ def test_a_socket_that_nobody_tries_to_reach_excuses_no_crash(tmp_path: Path, na
     assert Replayer(trace).attempt(real_time=True).cause is not Reason.UNCONFIRMED
 
 
-@pytest.mark.xfail(strict=True, raises=ControllerError, reason="only a count of datagrams is seen")
-def test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash(tmp_path: Path) -> None:
-    listens, sends = _UNCARRIED["multicast"]
+@pytest.mark.parametrize("name", ["multicast", "sent multicast", "broadcast", "UDP by IPv6"])
+def test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash(
+    tmp_path: Path, name: str
+) -> None:
+    listens, sends = _UNCARRIED[name]
     target = _calling_a_helper(listens, sends.replace("7000", "7001"), after_s=0)
     assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "crash"
+
+
+def test_one_multicast_to_a_served_port_is_not_lost_in_a_flood_of_others(tmp_path: Path) -> None:
+    listens, sends = _UNCARRIED["multicast"]
+    flood = f"[{_UDP}.sendto(bytes(60000), ('224.0.0.1', 7001)) for _ in range(2000)]"
+    with pytest.raises(ControllerError, match="sent multicast"):
+        run(tmp_path, _calling_a_helper(listens, f"{flood}; {sends}", after_s=0), LINK_DOWN)
 
 
 @pytest.mark.parametrize("harm", ["os._exit(1)", "print('Task exception was never retrieved')"])

@@ -24,7 +24,7 @@ DEFAULT_EPHEMERAL_PORTS = range(32768, 61000)
 _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
-_INODE_COLUMN, _ESTABLISHED = 9, "01"  # in /proc/net/tcp
+_QUEUES_COLUMN, _INODE_COLUMN, _ESTABLISHED = 4, 9, "01"  # in /proc/net/tcp
 _LISTENING = "0A"
 
 
@@ -76,6 +76,7 @@ class ListedSocket(NamedTuple):
     port: int
     peer: int  # the remote port, or 0 if it has none
     inode: str
+    waiting_calls: int = 0  # that a listener has yet to accept
 
 
 def sockets_in(*tables: str) -> list[ListedSocket]:
@@ -90,7 +91,8 @@ def tcp_listeners() -> Iterator[ListedSocket]:
         with suppress(OSError), Path("/proc/net", table).open() as lines:
             rows = map(str.split, islice(lines, 1, None))
             for row in takewhile(lambda row: row[3] == _LISTENING, rows):
-                yield ListedSocket(_port_in(row[1]), 0, row[_INODE_COLUMN])
+                waiting_calls = int(row[_QUEUES_COLUMN].partition(":")[2], 16)
+                yield ListedSocket(_port_in(row[1]), 0, row[_INODE_COLUMN], waiting_calls)
 
 
 def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:

@@ -15,6 +15,7 @@ from functools import partial
 from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Door
+from winnow.testbed.channels.ended_calls import EndedCalls
 from winnow.testbed.channels.owners import far_end, sockets_of
 from winnow.testbed.channels.ports import (
     LOOPBACK,
@@ -53,7 +54,8 @@ class SharedWiring(ProcessWiring):
         self._slip = ""
         self._next_look_s = 0.0
         self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
-        self._datagrams_before = 0
+        self._ended_calls = self._sockets.enter_context(closing(EndedCalls()))
+        self._datagrams_before = self._waiting_before = 0
         self._had_udp_door = False
         self._unknown_calls: list[socket.socket] = []  # those whose callers could not be told
 
@@ -117,7 +119,8 @@ class SharedWiring(ProcessWiring):
         if self._slip or not (is_cut or self._ended_before is not None):
             return
         if not is_cut:
-            self._look_for_brief_calls()
+            self._look_for_brief_calls(is_last=True)
+            self._ended_calls.close()
             self._next_look_s, self._ended_before = 0.0, None
         elif (began_s := time.monotonic()) >= self._next_look_s:
             self._look_for_lasting_slips()
@@ -138,25 +141,30 @@ class SharedWiring(ProcessWiring):
         if any(far_end(each).inode for each in self._unknown_calls):
             self._note_slip("a partition cannot stop a connection whose caller could not be told")
 
-    def _look_for_brief_calls(self) -> None:
-        """The kernel lists a closed connection for a minute, but not whose it was. It only counts
+    def _look_for_brief_calls(self, is_last: bool = False) -> None:
+        """The kernel lists a closed connection for a minute, but not whose it was. One that was
+        reset is still in its listener's queue, or else its end is announced. The kernel only counts
         datagrams, so any of those may have been for an undeclared port that was open.
         """
         holders, datagrams = self._holders(), count_datagrams()
-        back_doors = {it.port for it in tcp_listeners() if it.inode in holders}
-        back_doors -= {port for it in self.processes for port in self.addresses.ports_of(it)}
+        declared = {port for it in self.processes for port in self.addresses.ports_of(it)}
+        others = [it for it in tcp_listeners() if it.inode in holders and it.port not in declared]
+        back_doors, waiting = {it.port for it in others}, sum(it.waiting_calls for it in others)
+        self._ended_calls.watch(back_doors)
         udp = [it for it in sockets_in("udp", "udp6") if it.inode in holders]
         has_udp_door = not {0, *(it.port for it in udp)}.isdisjoint(it.peer for it in udp)
         tcp = sockets_in("tcp", "tcp6") if back_doors else []
         ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
         if self._ended_before is not None:
-            if ended - self._ended_before:
+            has_ended = ended - self._ended_before or self._ended_calls.are_any(is_last)
+            if has_ended or waiting > self._waiting_before:
                 self._note_slip(_UNDECLARED_TCP)
             if (has_udp_door or self._had_udp_door) and datagrams > self._datagrams_before:
                 self._note_slip("a partition cannot stop UDP on a port that is not declared")
         else:
             self._ended_before = ended
         self._datagrams_before, self._had_udp_door = datagrams, has_udp_door
+        self._waiting_before = waiting
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:

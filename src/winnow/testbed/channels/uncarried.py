@@ -2,7 +2,7 @@
 networks: IPv6, multicast, broadcast, and calls to abstract Unix sockets.
 
 A correct controller may fail without those. So a failure gets no verdict if one process has sent
-such traffic, and another is waiting for that kind.
+such traffic, and another is waiting for it.
 """
 
 import re
@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.channels.casts import Casts
 from winnow.testbed.channels.doors import attach_filter
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, counters_in
@@ -42,8 +43,8 @@ class _Awaited:
     """What a process has been seen to wait for. It may have died since, of the same failure."""
 
     ipv6_ports: set[int] = field(default_factory=set)  # of TCP
-    has_udp: bool = False
-    has_udp_by_ipv6: bool = False
+    udp_ports: set[int] = field(default_factory=set)
+    udp_ports_of_ipv6: set[int] = field(default_factory=set)
     abstract_sockets: dict[str, int] = field(default_factory=dict)  # each name with its type
 
 
@@ -55,6 +56,7 @@ class UncarriedTraffic:
         self._stacks: dict[ProcessId, PrivateStack] = {}
         self._awaited: defaultdict[ProcessId, _Awaited] = defaultdict(_Awaited)
         self._sockets: list[socket.socket] = []
+        self._casts: dict[ProcessId, Casts] = {}
         # Each caller with a port that IPv6 has refused it, and the ports that IPv4 has given it.
         self._refused: set[tuple[ProcessId, int]] = set()
         self.reached: set[tuple[ProcessId, int]] = set()
@@ -65,6 +67,9 @@ class UncarriedTraffic:
             self._sockets.append(heard := stack.make_special(socket.AF_INET6, socket.IPPROTO_TCP))
             attach_filter(heard, _REFUSALS)
             self._poller.watch(heard.fileno(), partial(self._note_refusals, process, heard))
+        with suppress(OSError):  # this system denies packet sockets
+            casts = self._casts[process] = Casts(stack)
+            self._poller.watch(casts.socket.fileno(), casts.read)
 
     def _note_refusals(self, caller: ProcessId, heard: socket.socket) -> None:
         with suppress(OSError):
@@ -78,9 +83,9 @@ class UncarriedTraffic:
         if servers := {
             it for it in self._udp_ports_of(process) if it not in DEFAULT_EPHEMERAL_PORTS
         }:
-            awaited.has_udp = True
+            awaited.udp_ports |= servers
             by_ipv6 = stack.waiting_ports(socket.IPPROTO_UDP, socket.AF_INET6)
-            awaited.has_udp_by_ipv6 |= bool(servers & by_ipv6)
+            awaited.udp_ports_of_ipv6 |= servers & by_ipv6
         for found in _ABSTRACT_SOCKET.finditer(stack.table("unix")):
             awaited.abstract_sockets[found["name"].rstrip("@")] = int(found["kind"])
 
@@ -99,13 +104,15 @@ class UncarriedTraffic:
         # To join a group sends a packet too, but no datagram.
         casts = counters["IpExtOutMcastPkts"] + counters["IpExtOutBcastPkts"]
         has_cast = casts and counters["UdpOutDatagrams"]
-        has_used_ipv6 = counters["Udp6OutDatagrams"] or counters["Ip6OutNoRoutes"]
         for other, awaited in (each for each in self._awaited.items() if each[0] != sender):
             for port in sorted(refused & awaited.ipv6_ports):
                 yield f'"{sender.name}" called port {port} of "{other.name}" by IPv6'
-            if has_cast and awaited.has_udp:
+            if has_cast and self._may_have_sent(sender, awaited.udp_ports):
                 yield f'"{sender.name}" sent multicast or broadcast'
-            if has_used_ipv6 and awaited.has_udp_by_ipv6:
+            of_ipv6 = awaited.udp_ports_of_ipv6
+            has_sent = counters["Udp6OutDatagrams"] and self._may_have_sent(sender, of_ipv6)
+            # A datagram with no route never becomes a packet, so its port is not known.
+            if has_sent or (counters["Ip6OutNoRoutes"] and of_ipv6):
                 yield f'"{sender.name}" sent UDP by IPv6'
             for name, kind in (
                 awaited.abstract_sockets.items() if other.machine == sender.machine else ()
@@ -114,8 +121,15 @@ class UncarriedTraffic:
                 if kind == socket.SOCK_DGRAM or self._clock.may_have_refused_abstract_call():
                     yield f'"{other.name}" awaits calls to the abstract socket {name}'
 
+    def _may_have_sent(self, sender: ProcessId, ports: set[int]) -> bool:
+        casts = self._casts.get(sender)
+        return bool(ports) and (casts is None or casts.may_have_gone_to(ports))
+
     def close(self) -> None:
         self._stacks.clear()
+        for casts in self._casts.values():
+            self._poller.forget(casts.socket.fileno())
+            casts.close()
         for each in self._sockets:
             self._poller.forget(each.fileno())
             each.close()

@@ -26,6 +26,8 @@ _ANNOUNCEMENT = re.compile(
 )
 _CHAINED = "During handling of the above exception", "The above exception was the direct"
 _OPTIONS_WITH_VALUES = ("-W", "-X")
+_ALIASES = {"error": "OSError", "timeout": "TimeoutError"}  # as `socket` has them
+_LOGS_A_TRACEBACK = re.compile(r"exception\(|exc_info|traceback|_exc\(")
 
 
 @dataclass
@@ -118,18 +120,24 @@ def _catches(pid: int, frame: re.Match[str], error: str) -> bool:
 
 
 def _may_take(handler: ast.ExceptHandler, error: str) -> bool:
-    """Only of Python's own exceptions is it known which are kinds of which."""
-    raised = getattr(builtins, error, None)
-    for name in re.findall(r"[\w.]+", ast.unparse(handler.type) if handler.type else "Exception"):
-        if not isinstance(caught := getattr(builtins, name, None), type):
-            return True
-        if (
-            issubclass(raised, caught)
-            if isinstance(raised, type)
-            else issubclass(caught, Exception)
-        ):
-            return True
-    return False
+    """Only of Python's own exceptions is it known which are kinds of which. For any other, it takes
+    a handler that would log such a traceback and go on.
+    """
+    written = re.findall(r"[\w.]+", ast.unparse(handler.type) if handler.type else "Exception")
+    names = {each.rpartition(".")[2] for each in written}
+    if not names.isdisjoint((error, "BaseException")):
+        return True
+    caught = [_builtin(_ALIASES.get(each, each)) for each in names]
+    if raised := _builtin(error):
+        return any(each and issubclass(raised, each) for each in caught)
+    source = "\n".join(map(ast.unparse, handler.body))
+    logs_it = bool(_LOGS_A_TRACEBACK.search(source)) and "exit(" not in source
+    may_be_its_base = any(each is None or issubclass(each, Exception) for each in caught)
+    return Exception in caught or (logs_it and may_be_its_base)
+
+
+def _builtin(name: str) -> type | None:
+    return found if isinstance(found := getattr(builtins, name, None), type) else None
 
 
 def _is_in_the_body(line: int, node: ast.Try) -> bool:
