@@ -739,6 +739,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Forty searches at once could be told to try again](bugs/forty-searches-at-once-were-pushed-back.md)
 - [The usual limits differed from one coordinator to the next](bugs/the-usual-limits-differed-by-coordinator.md)
 - [What earlier runs had left in `$TMPDIR` was held against a correct build](bugs/litter-of-earlier-runs-blamed-a-build.md)
+- [A restore went on without the revocations that it could not read](bugs/a-restore-went-on-without-the-revocations.md)
+- [A clone of a store serves beside the original](bugs/a-cloned-store-shares-an-identity.md)
+- [A worker that is destroyed takes its last failing trace with it](bugs/a-destroyed-worker-takes-its-last-trace.md)
 - [Notes on an unsorted entry vanished](bugs/notes-on-an-unsorted-entry-vanished.md)
 - [A night passed on the word of a revoked machine](bugs/a-night-passed-on-a-revoked-machines-word.md)
 - [After three searches with no result, look-alikes ended unsearched](bugs/look-alikes-of-fruitless-searches-were-not-searched.md)

@@ -31,7 +31,7 @@ Of the other 26, twelve were caught by their own checks:
 
 - Each in its own run: `deep-folders-stop-a-worker`, `a-cold-start-takes-any-disk`, `a-stuck-launcher-is-left-alone` and `only-the-last-build-is-listed`.
 - Together in one farm: `replays-ignore-their-build`, `status-shows-what-is-on-trial`, `the-list-of-jobs-crashes` and `a-batch-goes-to-whoever-asks`. The two that trust one clock shared a run too.
-- `news-is-posted-only-once` first got away, since no bug was listed while the webhook was flaky. It now plays `fail-after-a-fix`, and was caught in one farm with `any-failure-reopens-a-bug`. That plot has not been run on a sound farm.
+- `news-is-posted-only-once` first got away, since no bug was listed while the webhook was flaky. It now plays `fail-after-a-fix`, and was caught in one farm with `any-failure-reopens-a-bug`. On a sound farm at 9623d6fa, `python -m chaos --seed 7 --nights --rounds fail-after-a-fix` broke no promise, and `fixed-bugs-stay-fixed` and `bugs-are-announced` were both tried and kept.
 - `a-backup-trusts-any-three` first got away. It now also keeps the backup from fetching what the ledger names, and was caught in the history of a run that we stopped early.
 
 `a-store-is-whole-too-soon` broke its check, but the one finding that we read was a coordinator's refusal, which proves nothing. Its probe has been changed since.

@@ -7,11 +7,13 @@ import asyncio
 import contextlib
 import random
 import shutil
+import sqlite3
 import subprocess
 import time
 from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -26,7 +28,7 @@ from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.frontend.desk import Frontend
 from winnow.farm.jobs import Receipt
 from winnow.farm.machines.keys import REVOKED_LOG
-from winnow.farm.operate import backup
+from winnow.farm.operate import backup, revocations
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records.catalog import Catalog
@@ -694,8 +696,21 @@ async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
     assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]
 
 
+@pytest.mark.parametrize(
+    "trouble",
+    [
+        "none",
+        "no room for the farm's ledger",
+        pytest.param(
+            "every disk is lost",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing holds the revocation"
+            ),
+        ),
+    ],
+)
 async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
-    rig: Rig, tmp_path: Path
+    rig: Rig, tmp_path: Path, trouble: str
 ) -> None:
     saved, config = tmp_path / "saved", rig.farm.config()
     async with rig.client() as storage:
@@ -703,6 +718,15 @@ async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
         await patiently(partial(book.make, Token("stolen", "submit", "its secret"), "admin"))
         await back_up(config.store.access, saved)
         await patiently(partial(book.revoke, "stolen", "admin"))
+    if trouble == "every disk is lost":
+        await lose_every_disk(rig)
+    elif trouble != "none":
+        is_full = sqlite3.OperationalError("database or disk is full")
+        with (
+            patch.object(revocations, "send", side_effect=is_full),
+            pytest.raises(UnavailableError, match="disk is full"),
+        ):
+            await restore(config.store.access, saved, may_replace=True)
     await restore(config.store.access, saved, may_replace=True)
     async with rig.client("later") as storage:
         book = TokenBook(storage.ledger, config.coordinator.tokens)

@@ -54,7 +54,7 @@ def _ends_with_its_failure(
         return not is_cut_off
 
     async def publish_unless_cut_off(subject: str, data: bytes) -> None:
-        if not (is_cut_off and cut == "whole"):
+        if not (is_cut_off and cut in ("whole", "destroyed")):
             await publish(subject, data)
 
     async def at_once(function: Callable[..., Any], *given: Any) -> Any:
@@ -66,6 +66,7 @@ def _ends_with_its_failure(
         machine.run(worker_main.work(storage, Sandbox("none", (), folder), "1", "host", False))
         jobs = await _start(world, range(1))
         await world.until(lambda: has_failed, within_s=30)
+        machine.is_dead = cut == "destroyed"
         world.workers.append(world.new_worker())
         await asyncio.sleep(150)
         is_cut_off = False
@@ -102,3 +103,10 @@ def test_a_campaign_waits_for_a_trace_whose_worker_can_tell_nobody(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert _ends_with_its_failure(tmp_path, monkeypatch, "whole")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other machine ever had it")
+def test_a_failing_trace_outlives_a_worker_that_is_destroyed_as_it_hands_that_in(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert _ends_with_its_failure(tmp_path, monkeypatch, "destroyed")

@@ -18,7 +18,7 @@ from winnow.farm.config import Access
 from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.records import tokens
 from winnow.farm.storage.access.calls import Caller, Read, Write
-from winnow.farm.storage.access.interface import EMPTY, StoreError
+from winnow.farm.storage.access.interface import EMPTY, StoreError, UnavailableError
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
 from winnow.farm.storage.ledger.quorum import most_advanced
@@ -35,7 +35,11 @@ async def carry_over(access: Access, backup: Copy) -> None:
 
 
 async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
-    """Reads the most advanced copy that can be had, since such a farm may well lack a quorum."""
+    """Reads the most advanced copy that can be had, since such a farm may well lack a quorum.
+
+    Raises UnavailableError if none can be read now, though one may be sound.
+    """
+    obstacle: Exception | None = None
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
         heads = {name: each.head for name, each in reports.items()}
@@ -52,6 +56,12 @@ async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
                     return {log: _revoked_in(copy, log)[0] for log in (REVOKED_LOG, tokens.LOG)}
             except (StoreError, DamagedCopyError, sqlite3.Error, OSError) as error:
                 logger.warning("the revocations that %s knows cannot be read: %s", name, error)
+                obstacle = obstacle if isinstance(error, DamagedCopyError) else error
+    if obstacle:
+        raise UnavailableError(
+            f"the farm's ledger was not replaced, since its revocations cannot be read: {obstacle}"
+            " (make room for it in TMPDIR, or restart the stores, and restore again)"
+        )
     return {}
 
 

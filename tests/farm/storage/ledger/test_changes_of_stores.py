@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+import re
+import shutil
 import signal
 import socket
 import ssl
@@ -171,6 +173,22 @@ async def test_a_host_that_is_edited_by_hand_gives_no_second_machine_its_identit
     config.save(six.farm.config_folder)
     six.start("store1")
     await six.whole(*six.stores)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a store that moved")
+async def test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused(six: Rig) -> None:
+    await six.whole(*six.stores)
+    await six.kill("store1")
+    original, log = OldMachine(six, "store1"), six.farm.log_of("store1")
+    shutil.copytree(six.farm.folder_of("store1"), original.disk)
+    first, *others = original.access.stores
+    six.reconfigure(stores=(replace(first, host="127.0.0.2"), *others))
+    log.write_text("")
+    with original.running():
+        await original.says("serves blobs")
+        six.start("store1")
+        await until(lambda: bool(re.search("--replace-store|serves blobs", log.read_text())), 60)
+    assert "serves blobs" not in log.read_text()
 
 
 async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_they_started(
