@@ -62,12 +62,28 @@ async def _verdict_on(world: World, night: str) -> JobVerdict:
     return verdict
 
 
+async def _why_unjudged(world: World, night: str) -> str:
+    verdict = await _verdict_on(world, night)
+    assert verdict.name == "unjudged"
+    return verdict.complaints[0]
+
+
+async def _fuzzing_for(seconds: float, world: World, workers: int) -> str:
+    await world.start(coordinators=1, workers=workers)
+    night = await _start(world, SHORT)
+    await asyncio.sleep(seconds)
+    return night
+
+
+def _lose_the_coordinator_and_its_workers(world: World) -> None:
+    for node in (*world.workers, world.coordinators.pop()):
+        node.machine.is_dead = True
+
+
 @pytest.mark.parametrize("at_s", [35, 177], ids=["early", "as the fuzzing ends"])
 def test_a_lost_run_is_made_again_from_its_seed(world: World, runs: Runs, at_s: float) -> None:
     async def story() -> None:
-        await world.start(coordinators=1, workers=3)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(at_s)
+        night = await _fuzzing_for(at_s, world, workers=3)
         world.workers[0].machine.is_dead = True
         assert (await _verdict_on(world, night)).name == "passed"
         assert runs.ended == Counter(runs.begun.keys())
@@ -80,13 +96,10 @@ def test_a_night_does_not_pass_while_a_lost_run_has_not_been_made_again(
     world: World, runs: Runs
 ) -> None:
     async def story() -> None:
-        await world.start(coordinators=1, workers=3)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(175)
+        night = await _fuzzing_for(175, world, workers=3)
         for worker in world.workers:
             worker.machine.is_dead = True
-        verdict = await _verdict_on(world, night)
-        assert verdict.name == "unjudged" and "not made again" in verdict.complaints[0]
+        assert "not made again" in await _why_unjudged(world, night)
 
     world.run(story())
 
@@ -95,9 +108,7 @@ def test_a_lost_run_is_made_again_though_its_coordinator_dies_next(
     world: World, runs: Runs
 ) -> None:
     async def story() -> None:
-        await world.start(coordinators=1, workers=1)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(15)
+        night = await _fuzzing_for(15, world, workers=1)
         (lost,) = runs.begun - runs.ended
         world.workers[0].machine.is_dead = True
         await asyncio.sleep(10)
@@ -118,8 +129,7 @@ def test_a_run_is_made_again_though_its_worker_and_its_coordinator_are_lost_at_o
         night = await _start(world, replace(SHORT, seconds=400))
         await world.until(lambda: runs.begun, within_s=30)
         await asyncio.sleep(at_s)
-        for node in (*world.workers, world.coordinators.pop()):
-            node.machine.is_dead = True
+        _lose_the_coordinator_and_its_workers(world)
         await world.start(coordinators=2, workers=3)
         assert (await _verdict_on(world, night)).name == "passed"
         assert runs.begun.keys() == runs.ended.keys()
@@ -158,11 +168,8 @@ def test_a_night_waits_for_the_runs_of_a_coordinator_that_was_lost_near_its_end(
     world: World, runs: Runs
 ) -> None:
     async def story() -> None:
-        await world.start(coordinators=1, workers=3)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(175)
-        for node in (*world.workers, world.coordinators.pop()):
-            node.machine.is_dead = True
+        night = await _fuzzing_for(175, world, workers=3)
+        _lose_the_coordinator_and_its_workers(world)
         await world.start(coordinators=1, workers=1)
         assert (await _verdict_on(world, night)).name == "passed"
 
@@ -173,14 +180,10 @@ def test_a_night_does_not_pass_if_nobody_is_left_to_make_a_lost_coordinators_run
     world: World, runs: Runs
 ) -> None:
     async def story() -> None:
-        await world.start(coordinators=1, workers=3)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(175)
-        for node in (*world.workers, world.coordinators.pop()):
-            node.machine.is_dead = True
+        night = await _fuzzing_for(175, world, workers=3)
+        _lose_the_coordinator_and_its_workers(world)
         await world.start(coordinators=1, workers=0)
-        verdict = await _verdict_on(world, night)
-        assert verdict.name == "unjudged" and "not made again" in verdict.complaints[0]
+        assert "not made again" in await _why_unjudged(world, night)
 
     world.run(story())
 
@@ -229,8 +232,7 @@ def test_lost_runs_can_be_too_many_though_each_was_made_again(world: World, runs
             await asyncio.sleep(11)
             world.workers.pop(0).machine.is_dead = True
             world.workers.append(world.new_worker())
-        verdict = await _verdict_on(world, night)
-        assert verdict.name == "unjudged" and "too many" in verdict.complaints[0]
+        assert "too many" in await _why_unjudged(world, night)
         assert runs.begun.keys() == runs.ended.keys()
 
     world.run(story())
@@ -242,14 +244,11 @@ def test_a_night_does_not_pass_on_the_word_of_a_machine_that_was_revoked_meanwhi
 ) -> None:
     async def story() -> None:
         world.workers += map(world.new_worker, (EVIL, "honest"))
-        await world.start(coordinators=1, workers=0)
-        night = await _start(world, SHORT)
-        await asyncio.sleep(150)
+        night = await _fuzzing_for(150, world, workers=0)
         if is_taken_over:
             world.coordinators.pop().machine.is_dead = True
             await world.start(coordinators=1, workers=0)
         await world.ask(lambda each: each.roster.revoke(EVIL))
-        verdict = await _verdict_on(world, night)
-        assert verdict.name == "unjudged" and "too many" in verdict.complaints[0]
+        assert "too many" in await _why_unjudged(world, night)
 
     world.run(story())
