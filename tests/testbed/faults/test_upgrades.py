@@ -182,17 +182,36 @@ def test_no_build_is_blamed_once_a_rename_has_given_each_its_own_file(tmp_path: 
     assert verdict_of(run(tmp_path, target, UPGRADE, SETTLE, kill | {"replica": 0})) == "crash"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is linked only before a command")
+def _sharing(new_does: str, old_expects: str) -> Target:
+    at_news = "note_port(switch, body[8:])"
+    old = patched(router(), at_news, f"{at_news}; assert {old_expects}")
+    new = patched(router(), "HABITS = ", f"{new_does}; HABITS = ")
+    old, new = (replace(each, replicas=2, prepare=("touch", "first")) for each in (old, new))
+    return upgraded_from(old, new)
+
+
+_MIXED = UPGRADE, SETTLE, {"do": "link-down", "a": 1, "b": 2}
+
+
 def test_the_old_build_sees_a_file_that_the_new_one_has_just_made(tmp_path: Path) -> None:
-    old = patched(
-        router(),
-        "note_port(switch, body[8:])",
-        "note_port(switch, body[8:]); assert os.access('a', 0)",
-    )
-    new = patched(router(), "HABITS = ", "Path('a').touch(); HABITS = ")
-    target = upgraded_from(replace(old, replicas=2), replace(new, replicas=2))
-    lines = UPGRADE, SETTLE, {"do": "link-down", "a": 1, "b": 2}
-    assert verdict_of(run(tmp_path, target, *lines)) == "clean"
+    target = _sharing("Path('a').touch()", "os.access('a', 0)")
+    assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
+
+
+def test_a_file_that_the_new_build_makes_and_removes_is_gone_for_the_old(tmp_path: Path) -> None:
+    target = _sharing("Path('a').touch(); time.sleep(1); os.unlink('a')", "'a' not in os.listdir()")
+    assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
+
+
+def test_the_new_build_can_remove_a_file_of_the_old_one_and_take_its_name(tmp_path: Path) -> None:
+    target = _sharing("os.unlink('first'); time.sleep(1); os.mkdir('first')", "True")
+    assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has removed only a link")
+def test_a_file_of_the_old_builds_that_the_new_one_removes_is_gone_for_both(tmp_path: Path) -> None:
+    target = _sharing("os.unlink('first')", "not os.access('first', 0)")
+    assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
 
 
 def test_the_fuzzer_owes_an_upgrade_of_every_process() -> None:

@@ -47,7 +47,7 @@ class Machine:
 
     def upgrade(self, process: str | None) -> None:
         """Makes these processes start as the target's own build from now on."""
-        self._workspace.folders.note_upgrade()
+        self._workspace.folders.note_upgrade(self.main.around.poller)
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

@@ -1,16 +1,19 @@
 """Makes the working folders of an upgrade's two builds behave as one.
 
 Each build needs its own files under the same names, so each has a {here} unless those are equal.
-All else that is made in one folder gets a link in the other, before each command and upgrade. Where
-that is not enough, the run gets no verdict.
+All else that is made in one folder gets a link in the other, before each command and upgrade, and
+at once while both builds run. Where that is not enough, the run gets no verdict.
 """
 
 import os
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from winnow.builds.working_trees import is_own_code
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.processes.folder_news import FolderNews
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
@@ -28,6 +31,7 @@ class WorkingFolders:
         files = {here / file.path for file in target.files} if old else set()
         self._shipped = files | {folder for path in files for folder in path.parents}
         self._links: dict[Path, Path] = {}  # those that Winnow has made, with where each leads
+        self._news: FolderNews | None = None
         self._before_command: dict[Path, int] | None = None
         self._missed = self._prepared_program = ""
         self.why_old_code_runs = ""
@@ -45,7 +49,12 @@ class WorkingFolders:
             if is_made and path.is_file() and is_own_code(path) and not is_settings:
                 self._prepared_program = path.name
 
-    def note_upgrade(self) -> None:
+    def note_upgrade(self, poller: Poller) -> None:
+        if self.old != self._new and not self._news:
+            folders = {it for it in self._shipped if it.is_relative_to(self._new) and it.is_dir()}
+            with suppress(OSError):  # the user has too many such watches
+                news = self._news = FolderNews({*folders, self.old, self._new})
+                poller.watch(news.descriptor, partial(self._follow, news))
         self.share()
         if self._prepared_program:
             self.why_old_code_runs = (
@@ -56,16 +65,43 @@ class WorkingFolders:
     def share(self) -> None:
         for link, path in list(self._links.items()):
             if not (os.path.lexists(link) and os.path.lexists(path)):
-                del self._links[link]
-                if link.is_symlink():
-                    link.unlink(missing_ok=True)
-        for one, other in ((self.old, self._new), (self._new, self.old)):
-            for path in {*self._entries_of(one)} - self._shipped:
-                link = other / path.relative_to(one)
-                with suppress(FileExistsError, NotADirectoryError):
-                    link.parent.mkdir(parents=True, exist_ok=True)
-                    link.symlink_to(path)
-                    self._links[link] = path
+                self._remove(link)
+        for top in (self.old, self._new):
+            for path in {*self._entries_of(top)} - self._shipped:
+                self._link_to(path)
+
+    def _follow(self, news: FolderNews) -> None:
+        """A link that a process has removed is not put back, since it may want that name."""
+        for path in news.paths():
+            if path in self._links or path in self._shipped or path.name in _NEVER_SHARED:
+                continue
+            is_linked, exists = self._twin_of(path) in self._links, os.path.lexists(path)
+            with suppress(OSError):  # the processes may change a folder at any moment
+                if exists and not is_linked:
+                    self._link_to(path)
+                elif is_linked and not exists:
+                    self._remove(self._twin_of(path))
+
+    def _twin_of(self, path: Path) -> Path:
+        if path.is_relative_to(self.old):
+            return self._new / path.relative_to(self.old)
+        return self.old / path.relative_to(self._new)
+
+    def _link_to(self, path: Path) -> None:
+        link = self._twin_of(path)
+        with suppress(FileExistsError, NotADirectoryError):
+            link.parent.mkdir(parents=True, exist_ok=True)
+            link.symlink_to(path)
+            self._links[link] = path
+
+    def _remove(self, link: Path) -> None:
+        del self._links[link]
+        if link.is_symlink():
+            link.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        if self._news:
+            self._news.close()
 
     def _entries_of(self, top: Path) -> Iterator[Path]:
         """All in one build's shipped folders, but for those folders and Winnow's links."""

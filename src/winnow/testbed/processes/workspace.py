@@ -44,6 +44,7 @@ class Workspace:
             resources.enter_context(bundles.hold(bundle))
         unpack_files(target, self.here)
         self.folders = WorkingFolders(target, self.here)
+        resources.callback(self.folders.close)
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}

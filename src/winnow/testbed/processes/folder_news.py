@@ -1,0 +1,36 @@
+"""Hears of the names that come and go in some folders. See inotify(7)."""
+
+import ctypes
+import os
+import struct
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+_MOVED_OUT, _MOVED_IN, _CREATED, _DELETED = 0x40, 0x80, 0x100, 0x200
+_EVENT = struct.Struct("=i8xI")  # the number of its folder, and the length of the name that follows
+
+
+class FolderNews:
+    def __init__(self, folders: Iterable[Path]) -> None:
+        libc = ctypes.CDLL(None, use_errno=True)
+        self.descriptor: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+        if self.descriptor < 0:
+            raise OSError(code := ctypes.get_errno(), os.strerror(code))
+        kinds = _MOVED_OUT | _MOVED_IN | _CREATED | _DELETED
+        self._folders = {
+            libc.inotify_add_watch(self.descriptor, bytes(each), kinds): each for each in folders
+        }
+
+    def paths(self) -> Iterator[Path]:
+        events, at = b"", 0
+        with suppress(BlockingIOError):
+            events = os.read(self.descriptor, 1 << 16)
+        while at < len(events):
+            number, length = _EVENT.unpack_from(events, at)
+            at += _EVENT.size + length
+            if name := events[at - length : at].rstrip(b"\0"):
+                yield self._folders[number] / os.fsdecode(name)
+
+    def close(self) -> None:
+        os.close(self.descriptor)
