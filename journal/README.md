@@ -211,6 +211,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A campaign passed though the farm had its failing trace](bugs/a-campaign-passed-beside-its-own-failure.md)
 - [A cancelled night's page counted too few runs](bugs/a-cancelled-nights-page-counted-too-few-runs.md)
 - [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
+- [A client without TLS was not told why it got no answer](bugs/a-client-without-tls-was-not-told-why.md)
 - [A confirmed merge did nothing](bugs/a-confirmed-merge-did-nothing.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A later timer passed for a fix of a result that repeats](bugs/a-later-timer-passed-in-too-few-rounds.md)

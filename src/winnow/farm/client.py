@@ -416,6 +416,9 @@ class Client:
         except httpx.RequestError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             text = f"{httpx.URL(url).netloc.decode()}: {error or type(error).__name__}"
+            has_hung_up = isinstance(error, httpx.RemoteProtocolError | httpx.ReadError)
+            if has_hung_up and httpx.URL(url).scheme == "http":
+                text = f"{text.rstrip('.')}, so if it has TLS, write https://"
             raise _TryAgainError(text, was_sent) from error
         if response.is_success:
             return response.content

@@ -40,6 +40,18 @@ def test_an_ephemeral_worker_enrols_works_and_leaves_no_folder(
     assert worker.returncode == 0 and not any(temporary.glob("winnow-worker-*"))
 
 
+def test_a_client_that_leaves_out_tls_is_told_to_write_https(
+    folder: Path,  # noqa: F811
+) -> None:
+    LocalFarm(folder).create_if_new(tls=True)
+    up = winnow("up", "--dir", folder, "--workers", 0, "--detach")
+    env = {"WINNOW_URL": up["url"].replace("https:", "http:"), "WINNOW_TOKEN": up["token"]}
+    done = subprocess.run(
+        [WINNOW, "status"], env=os.environ | env, capture_output=True, text=True, check=False
+    )
+    assert done.returncode == 3 and "if it has TLS, write https://" in done.stderr
+
+
 @pytest.mark.parametrize(
     ("words", "advice"),
     [
