@@ -77,6 +77,26 @@ def test_traces_that_arrive_together_share_a_blob_and_count_once_however_they_ar
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("is_packed_first", [False, True])
+def test_a_trace_that_is_handed_in_both_alone_and_in_a_pack_counts_once(
+    is_packed_first: bool,
+) -> None:
+    async def story() -> None:
+        farm = Coordinator("test", MemoryStorage(), 0.1, Limits())
+        farm.packs.failures_before_packs = 0
+        night = (await farm.nights.start(REQUEST, "key", "", 0)).job
+        alone = Found("a.agent.1", night, await farm.storage.blobs.put(TRACES[0]))
+        packed = _found(night, _pack(night, TRACES[0]))
+        for found in (packed, alone) if is_packed_first else (alone, packed):
+            await farm._take_finding(found)
+        entries, _ = await farm.nights.log_of(night).entries_from(0)
+        in_packs = sum(len(it.but_for()) for it in entries.values() if isinstance(it, PackSaved))
+        jobs = farm.catalog.count_found_by(night)
+        assert (in_packs, jobs) == ((1, 0) if is_packed_first else (0, 1))
+
+    asyncio.run(story())
+
+
 def test_a_coordinator_saves_only_so_much_for_one_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
         farm = Coordinator("test", MemoryStorage(), 0.1, Limits())
