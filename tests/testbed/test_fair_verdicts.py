@@ -24,6 +24,7 @@ from tests.testbed.faults.routers import (
     verdict_of,
 )
 from tests.testbed.processes.test_line_buffers import compiled
+from winnow.fuzz.campaign import fuzz
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
@@ -398,6 +399,18 @@ def test_a_line_that_a_static_program_never_flushes_counts_in_an_untraced_run(
     target = replace(target, check=replace(target.check, never=("FATAL",)))
     lines = ({"do": do, "replica": 0} for do in inputs)
     assert verdict_of(run(tmp_path, target, LINK_DOWN, *lines)) == "never"
+
+
+def test_a_clock_jump_that_a_program_cannot_see_gives_no_verdict_and_is_not_drawn(
+    tmp_path: Path,
+) -> None:
+    pauses = 'void _start(void) { for (;;) __asm__ volatile("int $0x80" : : "a"(29)); }'
+    program = compiled(tmp_path, "-m32", "-nostdlib", "-static", source=pauses)
+    target = _beside(router(), ProcessSpec("old", (str(program),)))
+    with pytest.raises(ControllerError, match="clock-jump needs"):
+        run(tmp_path, target, {"do": "clock-jump", "replica": 0, "by": -600})
+    target = replace(target, fuzz_weights={"clock-jump": 10_000})
+    assert fuzz(target, load_topology("ring:4"), 1, 300, tmp_path / "fuzzed").inputs
 
 
 def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:

@@ -45,7 +45,7 @@ def fuzz(
     def bursts(testbed: Testbed) -> Iterator[Line]:
         view = NetworkView(testbed.network)
         fuzzer.find_route = lambda sender, addressee: view.follow(sender, addressee).switches
-        if not testbed.clock.tracing:
+        if not testbed.clock.reaches_all_programs():
             fuzzer.do_without_tracing()
         for bursts_so_far in count():
             fuzzer.learn(testbed.recording.take_news())

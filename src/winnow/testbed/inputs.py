@@ -26,7 +26,8 @@ def act(testbed: Testbed, line: Line) -> bool:
     """
     if not testbed.can_have(line):
         return False
-    if KINDS[line.do].needs_tracing and not testbed.clock.tracing:
+    goes_unseen = line.do == "clock-jump" and not testbed.clock.reaches_all_programs()
+    if goes_unseen or (KINDS[line.do].needs_tracing and not testbed.clock.tracing):
         why = testbed.clock.obstacle or "this run does without it"
         raise ControllerError(
             f"{line.do} needs Winnow's timekeeper, but {why}", Reason.INPUT_FAILED

@@ -38,6 +38,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
+_HAS_LEFT_OUT_A_PROGRAM = 9
 _ANSWER = struct.Struct("=qqqqqiiq200s200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
@@ -229,6 +230,10 @@ class SkippingClock:
             if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
+
+    def reaches_all_programs(self) -> bool:
+        """Whether every program so far has been given this clock, as a 32-bit one cannot be."""
+        return bool(self.tracing) and not self._ask(_HAS_LEFT_OUT_A_PROGRAM, 0, 0, 0, 0, 0)
 
     def shift_time_of_day(self, owners: Iterable[Hashable], by_s: float | None) -> bool:
         """Makes the time of day of these processes jump, or with None sets it right again. Returns

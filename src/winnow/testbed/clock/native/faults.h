@@ -6,6 +6,9 @@
 /* clock.c */
 void shift_time_of_day(int pace, int64_t ahead_ns);
 
+/* hand_over.c */
+extern bool has_left_out_a_program; /* which reads the machine's time of day, whatever is set */
+
 /* disks.c */
 void expect_refused_writes(int pace);
 bool take_refused_write(int pace);

@@ -5,7 +5,7 @@
  * made to give up the processor's counter (counter.c). Each step is taken when the thread next
  * stops, so that other threads never have to wait for this one.
  */
-#include "timekeeper.h"
+#include "faults.h"
 
 #include <elf.h>
 #include <stddef.h>
@@ -25,6 +25,7 @@ __asm__(".pushsection .rodata\n"
         "stand_in_end: .zero 8\n"
         ".popsection");
 
+bool has_left_out_a_program;
 static long clock_gettime_offset; /* in the kernel's vDSO, which is the same in every process */
 
 bool find_kernels_clock(void)
@@ -83,6 +84,7 @@ static void swap_vdso(struct thread *thread, long lead_address)
     long pace_address = lead_address + offsetof(struct shared_clock, paces[thread->pace]);
     if (page < 0 || !entry || lead_address < 0) {
         stop_skipping(thread->process, "could not be given the shared clock");
+        has_left_out_a_program = true;
         /* The lead is now final, so a copy of it will do. */
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
         pace_address = 0;
@@ -114,8 +116,10 @@ void continue_hand_over(struct thread *thread)
         errno = 0;
         thread->first_instruction = ptrace(PTRACE_PEEKTEXT, thread->id, now.rip, 0);
         if (errno || now.cs != CODE_SEGMENT_OF_64_BITS) {
-            if (errno != ESRCH) /* which says only that it has been killed */
+            if (errno != ESRCH) { /* which says only that it has been killed */
                 stop_skipping(thread->process, "is no 64-bit program, or may not be read");
+                has_left_out_a_program = true;
+            }
             thread->hand_over_step = 0;
             break;
         }
