@@ -91,6 +91,7 @@ def test_a_trace_that_is_handed_in_both_alone_and_in_a_pack_counts_once(
             await farm._take_finding(found)
         entries, _ = await farm.nights.log_of(night).entries_from(0)
         in_packs = sum(len(it.but_for()) for it in entries.values() if isinstance(it, PackSaved))
+        await farm.catalog.refresh()
         jobs = farm.catalog.count_found_by(night)
         assert (in_packs, jobs) == ((1, 0) if is_packed_first else (0, 1))
 
