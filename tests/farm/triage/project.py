@@ -2,15 +2,16 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from types import SimpleNamespace
 from typing import Any, Literal
 
 import pytest
 
-from bench.farm.standin import TOPOLOGY
+from bench.farm.standin import TOPOLOGY, standin_trace
 from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.frontend.api.served import WITH_AN_OPERATOR, served
+from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from winnow.cli.farm import fixes
@@ -25,8 +26,10 @@ from winnow.farm.records.catalog import Catalog
 from winnow.farm.triage.records import Bug, FixCheck, FixVerdict
 from winnow.farm.triage.service import Triage
 from winnow.fixes.counts import Counts
-from winnow.fixes.replaying import FailingTrace, TracesOfBug
+from winnow.fixes.replaying import FailingTrace, ReplayOrder, TracesOfBug
 from winnow.fixes.reports import BuildComparison, FixReport
+from winnow.replay.attempt import Attempt
+from winnow.trace.file import parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
@@ -49,8 +52,9 @@ class Project:
         self.url = url
         self.cause_of: dict[str, str] = {}  # by job, trace and result
         self.deleted: set[str] = set()  # the traces that are past the retention
+        self.passed: set[str] = set()  # the traces and results that have had a clean replay
         self._contents = contents
-        self._found_in: dict[str, Target] = {}  # by trace
+        self._found_in: dict[str, Target] = {}  # by trace and result
 
     def save(self, *jobs: Job) -> None:
         asyncio.run(save(MemoryStorage(self._contents).ledger, *jobs))
@@ -60,7 +64,7 @@ class Project:
         name = f"job{len(self.cause_of):04}"
         trace, result = trace or blob_id(name.encode()), blob_id(f"result of {name}".encode())
         self.cause_of |= dict.fromkeys((name, trace, result), cause)
-        self._found_in[trace] = target
+        self._found_in |= dict.fromkeys((trace, result), target)
         fields: dict[str, Any] = {"target": target.name, "build": build_of(target), "trace": trace}
         fields |= {"first_guess": diagnosis("takeover"), "ended_unix_s": time.time()}
         done = {"pattern": cause[0], "result": result, "diagnosis": diagnosis("takeover")}
@@ -109,7 +113,7 @@ class Project:
         rows = []
         fetched = TracesOfBug(traces)
         for trace in fetched.found:
-            new = Counts(reproduced=int(self.cause_of[trace.data.decode()] in target.command))
+            new = Counts(reproduced=int(self._fails(trace.cover.header.run_id, target)))
             rows.append(BuildComparison(trace.name, Counts(reproduced=1), new, trace.source))
         is_there = any(each.new.reproduced for each in rows)
         if fetched.error and not is_there:
@@ -118,8 +122,18 @@ class Project:
 
     def still_failing(self, blobs: Mapping[str, str], target: Target, _times: int) -> Leftovers:
         gone = [it for it in blobs if blobs[it] in self.deleted]
-        failing = (it for it in blobs if self.cause_of[blobs[it]] in target.command)
-        return Leftovers([it for it in failing if it not in gone], [], gone)
+        failing = [it for it in blobs if it not in gone and self._fails(blobs[it], target)]
+        return Leftovers(failing, [], gone)
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        headers = ((each.trace.cover.header, each.build) for each in orders)
+        hits = (self._fails(header.run_id, target or header.target) for header, target in headers)
+        return [Attempt("reproduced" if is_hit else "missed", "") for is_hit in hits]
+
+    def _fails(self, blob: str, target: Target) -> bool:
+        fails = self.cause_of[blob] in target.command
+        self.passed.update(() if fails else [blob])
+        return fails
 
     def delete_trace_of(self, job: str) -> None:
         self.deleted.add(self.client.status(job).trace or "")
@@ -127,10 +141,10 @@ class Project:
     def fetch(self, blob: str) -> bytes:
         if blob in self.deleted:
             raise NotFoundError(f"trace {blob} was deleted")
-        return blob.encode()
+        return standin_trace(PLANTED, "look", blob, target=self._found_in[blob])
 
     def minimize(self, data: bytes, _key: str) -> None:
-        trace = data.decode()
+        trace = parse_cover(data, "the trace").header.run_id
         self.fail(self._found_in[trace], self.cause_of[trace], trace=trace)
 
 
@@ -139,13 +153,11 @@ def project(monkeypatch: pytest.MonkeyPatch) -> Iterator[Project]:
     with served(contents := Contents(), WITH_AN_OPERATOR) as farm:
         made = Project(contents, farm.url)
         monkeypatch.setattr(made.client, "fetch", made.fetch)
-        monkeypatch.setattr(FailingTrace, "__post_init__", lambda _: None)
         monkeypatch.setattr(made.client, "submit", made.minimize)
         monkeypatch.setattr(FarmReplays, "still_failing", made.still_failing)
+        monkeypatch.setattr(FarmReplays, "run", made.run)
         monkeypatch.setattr(known_bugs, "BUGS_AT_ONCE", 1)  # the storage in memory has no locks
         monkeypatch.setattr(known_bugs, "check_build", made.check_build)
-        monkeypatch.setattr(known_bugs, "after_a_glance_at_originals", lambda *given: given[2])
-        monkeypatch.setattr("winnow.farm.rechecks.bug_traces._obstacle", lambda *_: "")
         monkeypatch.setattr(fixes, "connect", lambda: made.client)
         monkeypatch.setattr(made.client, "farm", lambda: SimpleNamespace(workers=1))
         yield made

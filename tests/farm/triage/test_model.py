@@ -2,15 +2,17 @@
 
 The steps are failures, nights, checks of fixes, merges, splits, mutes and deletions of traces, in
 two projects. Some come in the middle of a night. Each night ends by being cancelled, and after each
-step a restarted coordinator must list the same bugs.
+step a restarted coordinator must list the same bugs. The last night is under a new name.
 """
 
+import math
 import random
 from contextlib import suppress
 
 import pytest
 
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
+from winnow.cli.farm.night import _terms
 from winnow.farm.jobs import JobVerdict
 from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.farm.triage.records import Bug, BugEdit
@@ -66,8 +68,9 @@ class Story:
         return {it: project.bug(it) for it in self.jobs if project.cause_of[it] in target.command}
 
     def _fix(self, job: str, target: Target) -> None:
-        before = self._bugs_in(target)
+        before, states = self._bugs_in(target), self._states()
         self.project.check_fix(job, target)
+        self._check_what_was_closed(states)
         for failing, bug in self._bugs_in(target).items():
             if before[failing].state not in ("fixed", "unsorted"):
                 self._check_any_fix(failing, bug)
@@ -77,28 +80,61 @@ class Story:
             (fixed_by,) = (each for each in self.builds if build_of(each) == bug.fixed_build)
             assert self.project.cause_of[job] not in fixed_by.command, f"{job} is wrongly closed"
 
+    def _states(self) -> dict[str, str]:
+        return {job: self.project.bug(job).state for job in self.jobs}
+
+    def _check_what_was_closed(self, before: dict[str, str]) -> None:
+        for job, state in self._states().items():
+            if state == "fixed" and before[job] not in ("fixed", "unsorted"):
+                trace = self.project.client.status(job).trace
+                assert trace in self.project.passed, f"{job} is closed with no replay"
+
+    def _is_owed_a_replay(self, duplicate: str) -> bool:
+        """Whether this unsorted failure has had none, and only unmuted bugs explain it."""
+        project, job = self.project, self.project.client.status(duplicate)
+        results = project.client.jobs(kind="minimize", state="done")
+        bugs = [project.bug(each.job) for each in results if each.build == job.build]
+        is_untried = job.trace not in project.passed | project.deleted
+        return is_untried and bool(bugs) and not any(each.muted for each in bugs)
+
+    def _lacks_traces(self) -> bool:
+        project = self.project
+        deleted = (it for it in self.jobs if project.client.status(it).trace in project.deleted)
+        return any(project.bug(it).state not in ("fixed", "unsorted") for it in deleted)
+
+    def rename(self) -> None:
+        project, cause = self.project, self.chance.choice(CAUSES)
+        bugs = [it for it in project.client.bugs(0.0).bugs if it.shape]
+        is_known = any(project.cause_of[it.job] == cause and not it.muted for it in bugs)
+        assert project.night(build("last", cause, name="renamed")).alarms or not is_known
+        assert is_clean(project.night(build("correct", name="renamed")))
+
     def _night(self, target: Target) -> None:
         project, before = self.project, self._bugs_in(target)
-        deleted = (it for it in self.jobs if project.client.status(it).trace in project.deleted)
-        may_lack_traces = any(project.bug(it).state not in ("fixed", "unsorted") for it in deleted)
-        terms = project.recheck(target)
-        night, checked = project.start(target, terms), self._bugs_in(target)
+        states, may_lack_traces = self._states(), self._lacks_traces()
+        owed = {it for it in before if states[it] == "unsorted" and self._is_owed_a_replay(it)}
+        known = KnownBugs(project.client, target, key := f"night {len(self.verdicts)}")
+
+        def replay() -> str:
+            return project.start(target, _terms("any", [], known.recheck(math.inf)), key)
+
+        night, checked = replay(), self._bugs_in(target)
+        self._check_what_was_closed(states)
         meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
         self.step(meanwhile)
-        verdict = self.verdicts[night] = project.end(night)
-        if not (before or may_lack_traces or meanwhile == "merge"):
+        verdict = self.verdicts[night] = project.end(replay())
+        has_unfit_traces = any(bug.other_targets for bug in project.client.bugs(0.0).bugs)
+        if not (before or may_lack_traces or self._lacks_traces() or has_unfit_traces):
             assert is_clean(verdict), "a build with no known bug is blamed"
         for job, earlier in before.items():
             is_own = project.client.status(job).target == target.name
             # Of a fixed bug, a night replays only the results and what has joined it since.
-            if is_own and earlier.state not in ("fixed", "unsorted"):
+            is_owed = job in owed and meanwhile not in ("mute", "merge")
+            if is_own and (is_owed or earlier.state not in ("fixed", "unsorted")):
                 self._check_any_fix(job, checked[job])
                 self._check_any_fix(job, project.bug(job))
                 is_muted = earlier.muted or checked[job].muted or project.bug(job).muted
-                # It has passed an earlier fix, which a split has put in force again.
-                is_gone = project.client.status(job).trace in project.deleted
-                was_cleared = is_gone and earlier.fixed_build and checked[job].state == "fixed"
-                assert is_muted or was_cleared or not is_clean(verdict), f"{job} still fails"
+                assert is_muted or not is_clean(verdict), f"{job} still fails"
 
 
 def _check_the_list(project: Project, jobs: list[str]) -> None:
@@ -117,10 +153,10 @@ def _check_the_list(project: Project, jobs: list[str]) -> None:
 
 @pytest.mark.parametrize("seed", range(12))
 def test_no_night_passes_an_open_bug_and_no_fix_closes_a_failure_that_still_fails(
-    project: Project, seed: int, monkeypatch: pytest.MonkeyPatch
+    project: Project, seed: int
 ) -> None:
-    monkeypatch.setattr(KnownBugs, "_try", lambda *_: None)  # as if each declared its `project`
     story = Story(project, seed)
     for _ in range(30):
         story.step(story.chance.choice(STEPS))
+    story.rename()
     assert {it: project.client.status(it).verdict for it in story.verdicts} == story.verdicts
