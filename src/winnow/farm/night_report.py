@@ -84,12 +84,9 @@ def report_on(
         return report
     if job.verdict:
         return replace(report, verdict=job.verdict)
-    unmeant = {
-        bug.bug: results[0]
-        for bug, _ in report.bugs
-        if bug.muted
-        if (results := sorter.mutes.uncovered(bug.bug, sorter.failures(bug.bug)))
-    }
+    # `--fail-on new` overlooks all of an entry that was never fixed, whether or not it is muted.
+    counted = (bug for bug, _ in report.bugs if report.terms.fail_on == "any" or bug.fixed_build)
+    unmeant = {bug.bug: jobs[0] for bug in counted if (jobs := sorter.beyond_mute(bug))}
     bugs = _without_muted_duplicates(report.bugs, found, sorter)
     return replace(report, verdict=judge_night(replace(report, bugs=bugs), known, unmeant))
 

@@ -38,7 +38,6 @@ def judge_night(
         f"The result of job {job} has a trigger that bug {bug} lacked when it was muted, so it may "
         "be another bug. Split it off, or mute the bug again."
         for bug, job in unmeant.items()
-        if not only_news  # which overlooks all of an old entry, whether or not it is muted
     ]
     undecided = report.job.night.undecided if report.job.night else ()
     untold = dict.fromkeys(undecided, "it was not replayed") | terms.untold
@@ -101,10 +100,11 @@ def _doubt_about(bug: Bug) -> str:
 
 
 def _wait_for(bug: Bug, report: NightReport, known: Sequence[Bug]) -> str:
-    """Why failures that came after the night's end do not fail it yet, if they may never do so."""
+    """Why failures that are being searched do not fail the night, if they may never do so."""
     night = report.job.night
     excused = ("muted", "ongoing") if report.terms.fail_on == "new" else ("muted",)
-    is_pending = night and night.awaits_sorting and bug.state == "unsorted" and bug.open_jobs
+    may_be_known = (night and night.awaits_sorting) or not _is_unheard_of(bug, report)
+    is_pending = may_be_known and bug.state == "unsorted" and bug.open_jobs
     if is_pending and any(it.group == bug.group and it.state in excused for it in known):
         return f"The failures under {bug.bug} may be of a known bug, and are still being sorted."
     return ""

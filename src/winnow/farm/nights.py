@@ -75,7 +75,9 @@ START_AT_ONCE = 64
 SAVE_AFTER_SHARE = 0.15
 # After the night's end, a shift that is under way gets this long to hand in what it has.
 LAST_CALL_S = 15.0
-MAKE_UP_S = 120.0  # more, while there are workers and lost runs that they have yet to make again
+# So much more, while there are workers and they have yet to make a lost run again, or to sort a
+# failure that may be of a muted bug.
+MAKE_UP_S = 120.0
 # A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
 # later, and takes one night a second, since after its start it has to look at them all.
 MAKE_SURE_AFTER_S = 60.0
@@ -323,7 +325,12 @@ class Nights:
         sorter = self._triage.of(job.team).sorter
         bugs = [bug for bug in sorter.bugs(0.0) if bug.state != "unsorted"]
         seen = (bug.bug for bug in bugs if sorter.was_seen_in(bug.bug, job.build))
-        terms = job.night.terms.with_replays_of(replace(told, present=(*told.present, *seen)))
+        # What had failed may have left its bug since, and is then accounted for under another id.
+        split = {
+            it for it in told.absent if sorter.states.was_split_since(it, job.submitted_unix_s)
+        }
+        terms = replace(job.night.terms, present=tuple({*job.night.terms.present} - split))
+        terms = terms.with_replays_of(replace(told, present=(*told.present, *seen)))
         return self._with_undecided(job.with_night(terms=terms))
 
     def _with_undecided(self, job: Job) -> Job:
@@ -410,7 +417,8 @@ class Nights:
         campaigns = self._open_in(night_id, "campaign")
         unsettled = len(self._open_in(night_id, "minimize"))
         owes_runs = bool(account_of_leases(night).owed) and not night.is_futile
-        extra_s = MAKE_UP_S if owes_runs and workers else 0
+        owes_sorting = now_unix_s > night.until_unix_s and self._may_be_sorting_muted(job)
+        extra_s = MAKE_UP_S if (owes_runs or owes_sorting) and workers else 0
         is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S + extra_s
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         try:
@@ -420,7 +428,7 @@ class Nights:
             is_behind |= not (
                 are_packs_sorted and all(it.is_closed for it in night.leases.values())
             )
-            is_behind |= owes_runs
+            is_behind |= owes_runs or owes_sorting
             # A futile night still waits for the shifts that are under way. The first to end may
             # all be those of one sick worker, and the night goes on if another does better.
             is_fuzzing = _may_fuzz(night, draft.book, now_unix_s) and not is_used_up
@@ -504,6 +512,11 @@ class Nights:
         reported = account_of_leases(job.night).outcomes.runs.get(Reason.VIOLATION, 0)
         counted = max(book.total.knowledge.failures, reported)
         return bool(job.night.unsaved) or counted > self._catalog.count_failures_in(job)
+
+    def _may_be_sorting_muted(self, job: Job) -> bool:
+        groups = {each.group for each in self._open_in(job.job, "minimize")}
+        bugs = self._triage.of(job.team).sorter.bugs(0.0) if groups else []
+        return any(bug.state == "muted" and bug.group in groups for bug in bugs)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]

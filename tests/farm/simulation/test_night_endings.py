@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import standin_trace
@@ -11,6 +12,7 @@ from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
 from winnow.farm.triage.records import BugEdit
+from winnow.night.pace import fuzzing_seconds
 
 # ruff: noqa: F811
 
@@ -46,6 +48,29 @@ def test_a_late_failure_of_a_muted_bug_never_fails_its_night(world: World) -> No
             await asyncio.sleep(1)
             verdicts += [each.name for each in [world.job(night).verdict] if each]
         assert "failed" not in verdicts and verdicts[-1] == "passed"
+
+    world.run(story())
+
+
+@pytest.mark.parametrize(
+    ("results", "replay_s", "name"), [(1, 8, "passed"), (1, 300, "unjudged"), (2, 300, "passed")]
+)
+def test_a_muted_bugs_search_that_is_open_at_the_end_does_not_fail_the_night(
+    world: World, results: int, replay_s: float, name: str
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=2, workers=3)
+        night = await _start(world, replace(REQUEST, seconds=600))
+        fuzz_until_s = world.now_s + fuzzing_seconds(600)
+        for _ in range(results):
+            job, _cause = await _find(world, UNLIKE)
+            await world.until(lambda: world.job(job).state == "done", within_s=250)  # noqa: B023
+        await world.ask(lambda it: it.triage.edit(job, BugEdit(muted="known"), "key", "me"))
+        await asyncio.sleep(fuzz_until_s - world.now_s - 3)
+        last, _cause = await _find(world, UNLIKE, replay_s)
+        verdict = (await _ended(world, night)).verdict
+        assert verdict and verdict.name == name
+        assert world.job(last).state == ("done" if replay_s == 8 else "running")
 
     world.run(story())
 

@@ -232,6 +232,50 @@ def test_a_mute_covers_other_roads_with_the_same_trigger(
     assert uncovered == ([] if is_covered else ["later"])
 
 
+def test_a_mute_of_a_repeated_input_does_not_cover_a_trigger_that_has_it_once() -> None:
+    first = failure("first", "move x3", 1.0, pattern="p", needed_kinds=("host-move",) * 3)
+    kinds = "host-move", "link-down"
+    later = replace(first, job="later", shape="other", ended_unix_s=3.0, needed_kinds=kinds)
+    sorter = sorted_from(first, later)
+    bug = sorter.bug_of("first") or ""
+    sorter.take_entry(Entry("key", "test", 2.0, Edited(bug, BugEdit(muted="it can wait"))))
+    assert sorter.mutes.uncovered(bug, sorter.failures(bug)) == ["later"]
+
+
+def test_the_mute_of_a_fixed_bug_hides_no_other_trigger_from_a_night_that_wants_only_news(
+    project: Project,
+) -> None:
+    project.client.edit(project.fail(V1, "a1"), BugEdit(muted="it can wait"))
+    assert is_clean(project.night(build("v2"), "new"))
+    new = project.fail(later := build("v3", "a2"), "a2")
+    assert _complaint_about(project, new) in project.night(later, "new").complaints
+
+
+@pytest.mark.parametrize("is_muted", [False, True])
+def test_the_mute_of_a_trigger_that_was_split_off_covers_its_later_results(
+    project: Project, is_muted: bool
+) -> None:
+    project.client.edit(common := project.fail(V1, "a1"), BugEdit(muted="it can wait"))
+    made = project.client.split(common, [project.fail(V1, "a2")])
+    project.client.edit(made.bug, BugEdit(muted="so can this" * is_muted))
+    later = project.fail(V1, "a2")
+    assert (_complaint_about(project, later) in project.night(V1).complaints) != is_muted
+
+
+@pytest.mark.parametrize("note", [BugEdit(muted="it can wait"), BugEdit(ticket="NET-1")])
+def test_the_fix_of_a_smaller_look_alike_closes_no_bug_that_was_muted_or_filed_before_it_came(
+    project: Project, note: BugEdit
+) -> None:
+    noted = project.client.edit(first := project.fail(V1, "a1"), note)
+    smaller = project.client.status(project.fail(V1, "a2"))
+    project.save(replace(smaller, inputs=1, version=3))
+    project.client.edit(first, note)
+    verdict = project.night(build("v3", "a1"))
+    assert (project.bug(first).bug, project.bug(first).state) == (noted.bug, noted.state)
+    assert is_clean(verdict) == bool(note.muted)
+    assert is_clean(project.night(build("v4"))) and project.bug(first).state == "fixed"
+
+
 @pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")
 def test_one_bug_that_does_two_sorts_of_harm_has_one_entry() -> None:
     results = (failure(harm, "flap", pattern=harm) for harm in ("stale route", "loop"))

@@ -39,6 +39,17 @@ def test_a_second_request_cannot_take_back_what_replays_have_shown(project: Proj
     assert project.end(project.start(V2, NightTerms(), "key")).alarms == (bug,)
 
 
+def test_a_repeated_night_does_not_blame_a_bug_whose_failing_part_has_left_it(
+    project: Project,
+) -> None:
+    one, other = (project.fail(build("v1", "a1", "b1"), cause) for cause in ("a1", "b1"))
+    project.client.merge(other, one)
+    project.start(tonight := build("v2", "b1"), project.recheck(tonight), "key")
+    project.client.split(one, [])
+    verdict = project.end(project.start(tonight, project.recheck(tonight), "key"))
+    assert verdict.alarms == (project.bug(other).bug,)
+
+
 def test_an_open_bug_that_nobody_has_replayed_costs_a_night_its_verdict(project: Project) -> None:
     project.fail(V1, "a1")
     assert not is_clean(project.end(project.start(V2, NightTerms())))

@@ -8,7 +8,8 @@ the entry had at the time. Say that its one result was "link A down":
     host X moves, and no stack or no crash      not covered
 """
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from winnow.farm.jobs import Job
@@ -17,11 +18,12 @@ from winnow.farm.triage.records import Edited, Entry, Failure, Merged
 
 class _Trigger(NamedTuple):
     road: str
-    needed_kinds: frozenset[str]
+    needed_kinds: tuple[str, ...]
     crash: str | None  # its pattern, if that rests on a stack
 
     def covers(self, later: "_Trigger") -> bool:
-        has_its_kinds = bool(self.needed_kinds) and self.needed_kinds <= later.needed_kinds
+        needed = Counter(self.needed_kinds)
+        has_its_kinds = bool(needed) and needed <= Counter(later.needed_kinds)
         is_same_crash = self.crash is not None and self.crash == later.crash
         return is_same_crash or has_its_kinds or self.road == later.road
 
@@ -37,7 +39,7 @@ class Mutes:
     def take_job(self, job: Job) -> None:
         if job.shape and job.state == "done":
             crash = job.pattern if job.diagnosis and job.diagnosis.stack else None
-            self._triggers[job.job] = _Trigger(job.shape, frozenset(job.needed_kinds), crash)
+            self._triggers[job.job] = _Trigger(job.shape, job.needed_kinds, crash)
 
     def take_entry(self, entry: Entry) -> None:
         match entry.decision:
@@ -48,9 +50,13 @@ class Mutes:
 
     def uncovered(self, bug: str, failures: Sequence[Failure]) -> list[str]:
         """The jobs of those of a muted bug's results that the mute does not cover."""
+        return self.uncovered_among((it.job for it in failures if it.shape), bug, failures)
+
+    def uncovered_among(
+        self, jobs: Iterable[str], bug: str, failures: Sequence[Failure]
+    ) -> list[str]:
         results = [each for each in failures if each.shape]
         meant = {self._triggers[each.job] for each in results if self._was_meant(bug, each)}
-        jobs = (each.job for each in results)
         return [job for job in jobs if not any(it.covers(self._triggers[job]) for it in meant)]
 
     def _was_meant(self, bug: str, result: Failure) -> bool:

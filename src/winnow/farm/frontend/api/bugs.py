@@ -40,9 +40,8 @@ async def list_bugs(
 async def show_bug(bugs: Bugs, bug: Id) -> records.BugDetail:
     """Show a bug and its failures. The id of a merged bug gives the bug that it was merged into."""
     found, sorter = bugs.bug(bug), bugs.sorter
-    failures = sorter.failures(found.bug)
-    beyond_mute = sorter.mutes.uncovered(found.bug, failures) if found.muted else []
-    return records.BugDetail(found, failures, sorter.unsorted_duplicates(found.bug), beyond_mute)
+    failures, unsorted = sorter.failures(found.bug), sorter.unsorted_duplicates(found.bug)
+    return records.BugDetail(found, failures, unsorted, sorter.beyond_mute(found))
 
 
 @router.get("/{bug}/duplicates")
