@@ -60,4 +60,4 @@ The first three are compared with 0a0dabb9, and the others with cb39de7f.
 | An overdue restart slows every clock | `test_speeds.py`, `test_slowing_all_timers_stretches_no_lease` | Safer: a declared leader's clock is left alone |
 | Revoked tokens and keys, zones, splits, tickets, rounds, untraced runs, uncarried traffic | the same files | As strict or stricter. Several are no longer expected to fail |
 
-Since that reading, the test of many lost runs has its old workload, the slow takeovers are expected failures, and three empty stores are tried again. The model of nights and the test of a mute were tightened. No independent check has read those changes.
+Since that reading, the test of many lost runs has its old workload, the slow takeovers are expected failures, three empty stores are tried again, and the upgrade has two cores. The model of nights and the test of a mute were tightened. No independent check has read those changes.

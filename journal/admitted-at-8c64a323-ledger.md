@@ -32,7 +32,7 @@ An independent reading of the documents listed open bugs, promises that had been
 | What had been loosened | Now |
 |---|---|
 | The model's checks of recovery lost their writes, bad disks and revert | Back, as `AFTER_BAD_DISKS` on six voters, and `AFTER_FAILED_STARTS_OF_FIVE` with its former bounds. On six, the second had not ended after 140 s and 1.6 GB |
-| The model had no revert that is noticed, and one case ran only with its rule taken out | Back, as `LONG_REVERTS`, `RETURNS_AFTER_A_REVERT` and `A_LIST_SAVED_ALONE`. Three cases again take out the witnesses, the rule for standstills and the rule for strangers. As in the former model, there is no clock, and noticing is assumed. All three cases show one thing: a long revert that goes unnoticed loses a write. They run under `LONG_REVERTS`, since the two that we tried with returns alone did not fail as they must. The signs themselves are left to `test_witnesses.py`, which failed for each of six rules that we took out of the code |
+| The model had no revert that is noticed, and one case ran only with its rule taken out | Back, as `LONG_REVERTS`, `RETURNS_AFTER_A_REVERT` and `A_LIST_SAVED_ALONE`. Three cases again take out the witnesses, the rule for standstills and the rule for strangers. As in the former model, there is no clock, and noticing is assumed: at 2683dbf, `FINDS_OUT(s)` was just `store[s].is_reverted`, and each of the three cases made that false. All three cases show one thing: a long revert that goes unnoticed loses a write. They run under `LONG_REVERTS`, since the two that we tried with returns alone did not fail as they must. The signs themselves are left to `test_witnesses.py`, which failed for each of six rules that we took out of the code |
 | `nights-add-up` took a night's word for its packed failures | The audit fetches every packed trace, and compares their number and contents with the nights' counts |
 | No sabotage booked a failure twice | `a-night-books-a-failure-twice` |
 | `restart-three-beside-two-slow` waited for either slow store | It waits for both, each of which may begin the epoch or return to it |

@@ -14,4 +14,4 @@ Each of these would be code only for old nodes, and three of them would keep a b
 
 Between releases of one protocol the promise holds, as `test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing` shows.
 
-The test of the upgrade from 8c64a323 reserves four cores. Its two workers take a core each, beside the stores and coordinators. On two busy cores they rested for want of CPU, as they should, and the open jobs did not end within the test's 400 s.
+The test of the upgrade from 8c64a323 reserves two cores again. It had been given four after its workers once rested on two busy cores until its 400 s were over. That could not be repeated: it took 36 to 44 s on two idle cores, 50 s with an endless loop on one of them, and 73 s with one on each.

@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for bursts](a-burst-of-searches-was-not-pushed-back.md) used one number for two things: how many searches are let in, and how many an urgent trace may have to wait behind.
 
-**Fix.** Only memory limits how many are let in: 144 of up to 2 MiB, or 288 MiB of larger ones. Of those that have arrived whole, 32 are checked and saved at a time, and the others wait.
+**Fix.** Only memory limits how many are let in: 144 of up to 2 MiB, or 288 MiB of larger ones. Of those that have arrived whole, 32 are checked and saved at a time, and the others wait. On a real farm, one coordinator had pushed back 23 of 64 traces of 4 MB, and 29 of 140 of 1 MB. It now takes them all. An urgent trace among them took 0.8 to 1.2 s before, and 0.8 to 1.6 s after.
 
 **Cost.** A burst is pushed back later. Over 144 searches at once can still get 429, where 8c64a323 took 160. Winnow's own client then tries again.
 
