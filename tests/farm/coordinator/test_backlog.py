@@ -1,5 +1,7 @@
+import random
 from typing import Any
 
+import pytest
 from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
@@ -194,3 +196,20 @@ def test_only_a_found_failure_is_told_which_kinds_of_input_the_known_bugs_need()
     backlog = backlog_of(done, replace(done, job="same bug"))
     assert backlog.needed_kinds_for(found("next")) == ("link-down",)
     assert backlog.needed_kinds_for(job_in("flood", "submitted")) == ()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_latest_records_alone_give_the_same_choices_as_all_of_them(seed: int) -> None:
+    """A checkpoint has only those."""
+    chance, harms = random.Random(seed), ("loop", "blackhole")
+    extras: list[Circumstance] = ["reconnection", "write-lost"]
+    records = [_of_mistake(harm, result("flood", harm)) for harm in harms if seed % 2]
+    failures = [
+        _of_mistake(chance.choice(harms), found(str(number), "takeover", chance.choice(extras)))
+        for number in range(20)
+    ]
+    records += [*failures, *(replace(job, state="cancelled") for job in failures[:8])]
+    latest = {job.job: job for job in records}
+    whole, short = backlog_of(*records), backlog_of(*(it for it in records if latest[it.job] is it))
+    assert whole.sample([], 0) == short.sample([], 0)
+    assert whole.maybe_new([], 1, 2) == short.maybe_new([], 1, 2)

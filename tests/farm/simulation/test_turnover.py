@@ -7,6 +7,7 @@ from itertools import count, pairwise
 import pytest
 
 from bench.farm.standin import StandinPerformer, plan_for_ever
+from tests.farm.simulation import test_sick_campaigns as sick_campaigns
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.schedule import check_starts
 from tests.farm.simulation.test_faulty_workers import _history
@@ -113,4 +114,18 @@ def test_a_machine_that_is_told_to_leave_repeats_its_answer_until_the_farm_has_i
         assert answered[0] in {row.run_id for row in _history(world, job).attempts}
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_no_job_waits_for_ever_for_a_coordinator_that_does_not_think_it_is_due() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        dissenter = world.coordinators[0].coordinator
+        assert dissenter is not None
+        dissenter.catalog.on_read.remove(dissenter.backlog.take_job)
+        jobs = await sick_campaigns._start(world, range(20))
+        assert {job.state for job in await sick_campaigns._ended(world, jobs, 300)} == {"done"}
+
     world.run(story())

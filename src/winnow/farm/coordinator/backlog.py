@@ -17,8 +17,9 @@ Most of a night's failures lie in packs and have no jobs. `to_unpack` applies th
 those, and names the few that should get one.
 
 Each coordinator claims only its own among the first few jobs of a queue. If their queues were in
-different orders, each could wait for ever for the others. So a backlog must be given the records in
-the ledger's order, and never a coordinator's own writes ahead of that.
+different orders, each would wait for the others. So a backlog must be given the records in the
+ledger's order, and never a coordinator's own writes ahead of that. Nor may a choice depend on the
+order of records that a checkpoint drops.
 """
 
 import math
@@ -95,6 +96,10 @@ def _line_up(lines: dict[Key, dict[str, None]], key: Key, job: Job, is_in_line: 
         del lines[key]
 
 
+def _age(job: Job) -> tuple[float, str]:
+    return job.submitted_unix_s, job.job
+
+
 @lru_cache(maxsize=4096)
 def _shared(traits: Traits) -> Traits:
     """One copy of equal sets, since thousands of failures have the same."""
@@ -123,6 +128,10 @@ class _Pile:
         There are TRIES_IN_FRONT tries to begin with, and each minimized result earns one more.
         """
         return TRIES_IN_FRONT + len(self.results_s) - len(self.fruitless)
+
+    def waiting_traits(self) -> list[Traits]:
+        """The keys of `waiting`, by the age of the first job under each."""
+        return sorted(self.waiting, key=lambda it: _age(next(iter(self.waiting[it].values()))))
 
     def note_search(self, job: str, traits: Traits | None) -> None:
         """Notes that a failure with these traits has been searched. None takes that back."""
@@ -269,13 +278,14 @@ class Backlog:
         chosen: list[Job] = []
         for key, pile in self._with_waiting.items():
             places = min(most_alike - in_front[key], pile.tries_left)
-            unexplained = [each for each in pile.waiting if not self._explanations.of(key, each)]
+            in_order = pile.waiting_traits()
+            unexplained = [each for each in in_order if not self._explanations.of(key, each)]
             unexplained.sort(key=pile.unlikeness, reverse=True)
             jobs = [job for traits in unexplained for job in pile.waiting[traits].values()]
             # A bug may need all that a known one does, and more. A submitted trace is searched
             # anyway, so it goes early if it has a trait that no searched look-alike had.
             seen = Traits().union(*pile.searched_traits)
-            odd = (pile.waiting[it] for it in pile.waiting if it - seen and it not in unexplained)
+            odd = (pile.waiting[it] for it in in_order if it - seen and it not in unexplained)
             jobs += [job for alike in odd for job in alike.values() if not job.needs_no_search]
             # A submitted trace that has had its turn waits in the line of its group.
             may_go = (job for job in jobs if job.needs_no_search or not job.set_aside)
@@ -286,7 +296,7 @@ class Backlog:
 
     def _attention_paid_to(self, job: Job) -> tuple[bool, int, int, float, str]:
         of_group, pile = len(self._searched[job.group]), self._piles[look_alikes_of(job)]
-        return bool(of_group), len(pile.searched), of_group, job.submitted_unix_s, job.job
+        return bool(of_group), len(pile.searched), of_group, *_age(job)
 
     def may_show_a_new_bug(self, job: Job) -> bool:
         """Whether this search holds a place in front. It loses that once a result explains it."""
@@ -384,11 +394,11 @@ class Backlog:
         for key, pile in self._with_waiting.items():
             is_given_up = pile.tries_left <= 0 and key not in in_front
             fresh = {}
-            for traits, alike in pile.waiting.items():
+            for traits in pile.waiting_traits():
                 is_new = not self._explanations.of(key, traits)
                 if is_new and not is_given_up:
                     continue
-                jobs = [job for job in alike.values() if job.needs_no_search]
+                jobs = [job for job in pile.waiting[traits].values() if job.needs_no_search]
                 is_fresh = jobs and now_unix_s - jobs[-1].submitted_unix_s < WAIT_FOR_SAMPLE_S
                 may_wait = is_fresh or (jobs and self._lacks_a_second_result(key, traits))
                 confirms = self._explanations.could_confirm(key, traits)
@@ -403,8 +413,8 @@ class Backlog:
                     fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
                 left_out += jobs
             ranked += [fresh[max(fresh)]] if fresh else []
-        ranked.sort(key=lambda job: len(self._piles[look_alikes_of(job)].searched))
-        return sorted(ranked, key=self._rank_as_a_sample), left_out
+        ranked.sort(key=lambda job: (len(self._piles[look_alikes_of(job)].searched), _age(job)))
+        return sorted(ranked, key=self._rank_as_a_sample), sorted(left_out, key=_age)
 
     def _rank_as_a_sample(self, job: Job) -> int:
         """Failures that no result explains go first until they have had their sample, then last."""

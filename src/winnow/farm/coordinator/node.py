@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from winnow.farm import messages
 from winnow.farm.coordinator.admission import (
+    TAKE_OVER_S,
     Peers,
     admit,
     home_of,
@@ -113,6 +114,7 @@ class Coordinator:
         self.packs = Packs(storage, self.catalog, self.frontend, self.nights.log_of)
         self._night_duties = NightDuties(self, self._act)
         self._limits = limits
+        self._due_since_s: dict[str, float] = {}  # by job, while it may begin and nobody takes it
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._ending: set[str] = set()  # the jobs that are being ended without a search
         self._pack_intake = PackIntake(storage, self.catalog, self.nights.log_of)
@@ -291,8 +293,11 @@ class Coordinator:
         for job in islice(unchecked, room_for_checks(at_work, workers)):
             admitted[job.job] = "probing"
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
+        self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in admitted}
+        # A job's home may see the queues otherwise, and be waiting for us to take another job.
+        overdue = [each for each, due_s in self._due_since_s.items() if now_s - due_s > TAKE_OVER_S]
         for job_id, lane in (orphans | admitted).items():
-            if home_of(job_id, present) == self.session:
+            if job_id in overdue[:1] or home_of(job_id, present) == self.session:
                 ours[job_id] = lane
         for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
             self._start_tenure(job_id, ours[job_id])
