@@ -732,3 +732,22 @@ async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
         book = TokenBook(storage.ledger, config.coordinator.tokens)
         await patiently(book.refresh)
     assert book.by_secret("its secret") is None
+
+
+async def test_an_operator_who_took_over_after_the_backup_is_not_locked_out_by_a_restore(
+    rig: Rig, tmp_path: Path
+) -> None:
+    saved, config = tmp_path / "saved", rig.farm.config()
+    await submit(rig, a_trace(0), "key")
+    await back_up(config.store.access, saved)
+    async with rig.client() as storage:
+        book = TokenBook(storage.ledger, config.coordinator.tokens)
+        for old, new in [("admin", "alice"), ("alice", "bob")]:
+            await patiently(partial(book.make, Token(new, "admin", f"{new}'s secret"), old))
+            await patiently(partial(book.revoke, old, new, key="once"))
+    for number in range(2):
+        await restore(config.store.access, saved, may_replace=True)
+        async with rig.client(f"later{number}") as storage:
+            book = TokenBook(storage.ledger, config.coordinator.tokens)
+            await patiently(book.refresh)
+        assert [each.name for each in book.holders() if each.is_operator] == ["bob"]

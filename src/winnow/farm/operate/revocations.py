@@ -28,13 +28,14 @@ logger = logging.getLogger(__name__)
 
 async def carry_over(access: Access, backup: Copy) -> None:
     """Adds the machines and tokens that the farm has revoked to a copy of a backup's ledger."""
-    for log, entries in (await _revoked_on_the_farm(access)).items():
-        known, version = _revoked_in(backup, log)
-        if new := tuple(sorted(entries - known)):
+    for log, entries in (await _entries_on_the_farm(access)).items():
+        known, version = _entries_in(backup, log)
+        kept = tokens.outlasting_a_restore(entries, known) if log == tokens.LOG else entries
+        if new := tuple(sorted(kept - known)):
             backup.apply([[Write(log, version, secrets.token_hex(16), new, RECORD_FORMAT)]])
 
 
-async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
+async def _entries_on_the_farm(access: Access) -> dict[str, set[bytes]]:
     """Reads the most advanced copy that can be had, since such a farm may well lack a quorum.
 
     Raises UnavailableError if none can be read now, though one may be sound.
@@ -53,7 +54,7 @@ async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
                     await copy.open()
                     take = partial(copy.take, epoch=head.epoch, is_new=True)
                     await send(partial(caller.snapshot, store), None, take)
-                    return {log: _revoked_in(copy, log)[0] for log in (REVOKED_LOG, tokens.LOG)}
+                    return {log: _entries_in(copy, log)[0] for log in (REVOKED_LOG, tokens.LOG)}
             except (StoreError, DamagedCopyError, sqlite3.Error, OSError) as error:
                 logger.warning("the revocations that %s knows cannot be read: %s", name, error)
                 obstacle = obstacle if isinstance(error, DamagedCopyError) else error
@@ -65,12 +66,12 @@ async def _revoked_on_the_farm(access: Access) -> dict[str, set[bytes]]:
     return {}
 
 
-def _revoked_in(copy: Copy, log: str) -> tuple[set[bytes], int]:
-    """The revocations in one log, and its version."""
+def _entries_in(copy: Copy, log: str) -> tuple[set[bytes], int]:
+    """The entries of one log, and its version."""
     entries: set[bytes] = set()
     version = EMPTY
     while found := copy.apply([[Read(log, version, None)]])[0].answers[0].found:
         version = found[-1][0]
         for _, record in found:
             entries.update(msgspec.msgpack.decode(record, type=Write).entries)
-    return set(filter(tokens.is_revocation, entries)) if log == tokens.LOG else entries, version
+    return entries, version

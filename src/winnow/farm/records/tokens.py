@@ -77,8 +77,17 @@ _decoder: msgspec.json.Decoder[_Entry]
 _decoder = msgspec.json.Decoder(_Entry)
 
 
-def is_revocation(entry: bytes) -> bool:
-    return isinstance(_decoder.decode(entry), _Revoked)
+def outlasting_a_restore(of_farm: set[bytes], of_backup: set[bytes]) -> set[bytes]:
+    """The farm's revocations, and its operators' tokens, which may be the only ones left."""
+    entries = {each: _decoder.decode(each) for each in of_farm | of_backup}
+    revoked = {entry.digest for entry in entries.values() if isinstance(entry, _Revoked)}
+
+    def outlasts(entry: _Entry) -> bool:
+        if isinstance(entry, TokenHolder):
+            return entry.is_operator and entry.digest not in revoked
+        return isinstance(entry, _Revoked)
+
+    return {each for each in of_farm if outlasts(entries[each])}
 
 
 def digest_of(secret: str) -> str:
