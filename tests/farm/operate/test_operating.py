@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -280,3 +281,25 @@ def test_the_nodes_state_is_shown_in_an_outage_but_not_to_a_token_revoked_behind
         time.sleep(3)
         wait_until(lambda: statuses("submit") == {200}, PATIENCE_S)
         assert 200 not in statuses("read")
+
+
+def test_new_work_is_refused_by_a_coordinator_to_which_three_blob_ports_are_silent() -> None:
+    with local_farm(workers=0) as rig, socket.create_server(("127.0.0.1", 0)) as silent:
+        path = rig.farm.config_folder / "coordinator.json"
+        config = json.loads(path.read_text())
+        url, token = rig.farm.config().urls[0], rig.farm.config().token("submit")
+        for store in config["access"]["stores"][:3]:
+            store["blob_port"] = silent.getsockname()[1]
+        nodes = rig.farm.nodes()
+        rig.farm.retire(rig.nodes("coordinator"))
+        path.write_text(json.dumps(config))
+        rig.farm.start(nodes)
+
+        def is_refused() -> bool:
+            with suppress(httpx.TransportError):
+                headers = {"Authorization": f"Bearer {token}"}
+                answer = httpx.post(f"{url}/v1/traces", content=_trace(0), headers=headers).json()
+                return answer["code"] == "refused" and "answer" in answer["error"]
+            return False
+
+        wait_until(is_refused, 60)

@@ -100,6 +100,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         gc.set_threshold(COLLECT_EVERY)
         duties = [
             coordinator.serve(),
+            storage.keep_trying_the_blobs(),
             app.state.context.tokens.keep_fresh(),
             coordinator.roster.keep(storage.bus, app.state.context.tokens),
             _Server(settings).serve([listener]),

@@ -6,10 +6,12 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from winnow.farm.config import Access
 from winnow.farm.storage.access.bus import StoreBus
 from winnow.farm.storage.access.calls import Caller
-from winnow.farm.storage.access.interface import Health, UnavailableError
+from winnow.farm.storage.access.interface import Health, StoreError, UnavailableError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
 from winnow.farm.storage.access.monitor import StoreMonitor
 from winnow.farm.storage.access.restores import read_bases
@@ -18,6 +20,7 @@ from winnow.farm.tasks import keep_running, start_watched, stop
 
 # The stores replace a silent leader within a few seconds, but may need a second try.
 ELECTION_S = 12.0
+TRY_THE_BLOBS_EVERY_S = 0.5
 
 
 class ReplicatedStorage:
@@ -36,9 +39,23 @@ class ReplicatedStorage:
         # A worker may not ask for reports, so it hears of changes only from the blob servers.
         self.bus.voters = lambda: (caller if caller.access.ledger_secret else blobs).members.voters
         self._bases: list[int] = []
+        self._lack_of_blobs: str | None = None
 
     def health(self) -> Health:
-        return self.monitor.health()
+        health = self.monitor.health()
+        return replace(health, refusal=health.refusal or self._lack_of_blobs)
+
+    async def keep_trying_the_blobs(self) -> None:
+        """The stores' reports come over another port, and do not show that blobs are in reach."""
+        while True:
+            was_explained = self.monitor.health().refusal
+            try:
+                await self.blobs.require_room()
+                self._lack_of_blobs = None
+            except StoreError as error:
+                is_explained = was_explained or self.monitor.health().refusal
+                self._lack_of_blobs = None if is_explained else str(error)
+            await asyncio.sleep(TRY_THE_BLOBS_EVERY_S)
 
     async def bases(self) -> list[int]:
         # They change only with a restore, and that ends every client of the ledger.
