@@ -749,6 +749,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A restore went on without the revocations that it could not read](bugs/a-restore-went-on-without-the-revocations.md)
 - [Failures stayed queued after a coordinator had started from a checkpoint](bugs/a-checkpoint-deadlocked-the-queue.md)
 - [While three blob ports dropped packets, new work was never refused](bugs/silent-blob-ports-were-never-a-refusal.md)
+- [Ended nights kept a new one from starting](bugs/ended-nights-held-a-new-one.md)
 - [A restore left the farm with no operator](bugs/a-restore-left-no-operator.md)
 - [A clone of a store serves beside the original](bugs/a-cloned-store-shares-an-identity.md)
 - [A worker that is destroyed takes its last failing trace with it](bugs/a-destroyed-worker-takes-its-last-trace.md)

@@ -248,3 +248,29 @@ def test_a_worker_that_hangs_costs_a_job_the_time_of_only_one_task(
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
+
+
+def test_ended_nights_keep_no_new_one_waiting_at_a_coordinator_that_starts_without_the_blobs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, blocked = World(seed=1), list[Node]()
+    monkeypatch.setattr(time, "time", lambda: world.now_s)
+    block_the_blob_port(blocked, monkeypatch)
+
+    async def start_night(seed: int, seconds: float) -> str:
+        request = NightRequest(TARGET, {"large": TOPOLOGY}, seconds, seed=seed)
+        night = await world.ask(lambda it: it.nights.start(request, str(seed), "me", world.now_s))
+        return night.job
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=0)
+        ended = [await start_night(seed, 8) for seed in range(60)]
+        await world.until(lambda: not any(world.job(it).is_open for it in ended), within_s=200)
+        await asyncio.sleep(5)
+        blocked.append(world.new_coordinator())
+        await asyncio.sleep(5)
+        new = [await start_night(seed, 600) for seed in range(100, 106)]
+        await asyncio.sleep(30)
+        assert {world.job(each).state for each in new} == {"running"}
+
+    world.run(story())

@@ -1,6 +1,7 @@
 """One coordinator's part in the nights: it lends its workers to all, and looks after some."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
@@ -15,6 +16,10 @@ from winnow.farm.storage.access.interface import ConflictError
 if TYPE_CHECKING:
     from winnow.farm.coordinator.node import Coordinator
 
+# A coordinator that has just started must look at every ended night, and each look may wait for a
+# timeout. After this long, the rest wait until the open nights have had another look.
+TIME_FOR_ENDED_NIGHTS_S = 1.0
+
 
 class NightDuties:
     def __init__(self, farm: "Coordinator", act: Callable[[], None]) -> None:
@@ -23,6 +28,7 @@ class NightDuties:
         self._act = act
         self._leases: dict[str, NightLease] = {}
         self._sortings: dict[str, PackSorting] = {}  # of the nights that we look after
+        self._ended: deque[str] = deque()  # the nights that have yet to get their turn
 
     def lease_workers(self) -> None:
         """Takes a lease for each night that is limited only by time, and has none here yet."""
@@ -43,18 +49,26 @@ class NightDuties:
             lease.give_up_workers()
 
     async def tend(self) -> None:
-        """Looks once at each night that needs it, and whose home is here.
+        """Looks once at each open night whose home is here, and at the next of the ended ones.
 
         An ended night is looked at here too, if its home may have missed some of its work.
         """
-        farm, due = self._farm, self._farm.nights.to_tend
-        for night_id in sorted({*due, *self._sortings}):
-            present = self.homes.candidates(night_id, farm.present())
-            is_ours = present and home_of(night_id, present) == farm.session
-            if farm.is_current and night_id in due and (is_ours or due[night_id]):
-                await farm.spawn(self._tend(night_id))
-            elif night_id in self._sortings:
-                self._sortings.pop(night_id).close()
+        due, open_nights = self._farm.nights.to_tend, {*self._farm.nights.open}
+        for night_id in sorted(open_nights):
+            await self._tend_if_ours(night_id, due)
+        self._ended = self._ended or deque(sorted({*due, *self._sortings} - open_nights))
+        until_s = _now_s() + TIME_FOR_ENDED_NIGHTS_S
+        while self._ended and _now_s() < until_s:
+            await self._tend_if_ours(self._ended.popleft(), due)
+
+    async def _tend_if_ours(self, night_id: str, due: dict[str, bool]) -> None:
+        farm = self._farm
+        present = self.homes.candidates(night_id, farm.present())
+        is_ours = present and home_of(night_id, present) == farm.session
+        if farm.is_current and night_id in due and (is_ours or due[night_id]):
+            await farm.spawn(self._tend(night_id))
+        elif night_id in self._sortings:
+            self._sortings.pop(night_id).close()
 
     async def _tend(self, night_id: str) -> None:
         farm, nights = self._farm, self._farm.nights
