@@ -30,6 +30,7 @@ class Runs:
         self.begun: Counter[tuple[int, int]] = Counter()
         self.ended: Counter[tuple[int, int]] = Counter()
         self.failing: tuple[int, int] | None = None  # the first time, its trace is never handed in
+        self.overloaded_tries: tuple[int, ...] = ()  # of each run, counted from 1
 
 
 @pytest.fixture
@@ -46,8 +47,9 @@ def runs(monkeypatch: pytest.MonkeyPatch) -> Runs:
             if run == seen.failing and seen.begun[run] == 1:
                 self.runs_so_far = OutcomeTally.of([*made, RunOutcome(Reason.VIOLATION)], "a" * 64)
                 await asyncio.Event().wait()
-            seen.ended[run] += 1
-            made.append(CLEAN)
+            is_overloaded = seen.begun[run] in seen.overloaded_tries
+            seen.ended.update(() if is_overloaded else [run])
+            made.append(RunOutcome(Reason.OVERLOADED) if is_overloaded else CLEAN)
             self.runs_so_far = OutcomeTally.of(made)
         self.runs_so_far = None
         return Fuzzed(0, outcomes=OutcomeTally.of(made))
@@ -88,6 +90,21 @@ def test_a_lost_run_is_made_again_from_its_seed(world: World, runs: Runs, at_s: 
         assert (await _verdict_on(world, night)).name == "passed"
         assert runs.ended == Counter(runs.begun.keys())
         assert runs.begun.total() == runs.ended.total() + 1
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("at_s", [35, 177], ids=["early", "as the fuzzing ends"])
+def test_a_lost_run_is_made_once_more_if_an_overload_spoils_its_second_try(
+    world: World, runs: Runs, at_s: float
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night, runs.overloaded_tries = await _start(world, SHORT), (2,)
+        await asyncio.sleep(at_s)
+        world.workers[0].machine.is_dead = True
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.ended.keys() == runs.begun.keys()
 
     world.run(story())
 

@@ -214,6 +214,9 @@ class NightRun(JobRun):
     def _note_runs(self, shift: _Shift, runs: OutcomeTally, has_lasted: bool = False) -> None:
         more = runs.count("clean") - shift.reported.count("clean")
         self._clean_on[tag_of(shift.machine)] += max(more, 0)
+        if shift.owed and not shift.reported.total and Reason.OVERLOADED in runs.runs:
+            self._make_up_for(shift.owed, shift.runs_made, shift.owed_s)  # this try told nothing
+            shift.owed, shift.owed_s = None, 0
         run_before, shift.reported = shift.next_run, runs
         if shift.next_run > run_before:
             shift.owed_s -= self._now_s - shift.run_began_s
