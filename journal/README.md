@@ -751,6 +751,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Failures stayed queued after a coordinator had started from a checkpoint](bugs/a-checkpoint-deadlocked-the-queue.md)
 - [While three blob ports dropped packets, new work was never refused](bugs/silent-blob-ports-were-never-a-refusal.md)
 - [Ended nights kept a new one from starting](bugs/ended-nights-held-a-new-one.md)
+- [By the documents, three machines with two stores each could not be moved apart](bugs/three-shared-machines-could-not-be-moved-apart.md)
+- [One coordinator without the blobs slowed a flooded night on every worker](bugs/a-half-lost-coordinator-slowed-a-flood.md)
 - [A restore left the farm with no operator](bugs/a-restore-left-no-operator.md)
 - [A clone of a store serves beside the original](bugs/a-cloned-store-shares-an-identity.md)
 - [A worker that is destroyed takes its last failing trace with it](bugs/a-destroyed-worker-takes-its-last-trace.md)

@@ -26,8 +26,9 @@ from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.assignments import PREPARATION_S
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.messages import Call, Outcome, Task
+from winnow.farm.messages import ROLL, Call, Outcome, Task, agent_subject
 from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 
@@ -272,5 +273,25 @@ def test_ended_nights_keep_no_new_one_waiting_at_a_coordinator_that_starts_witho
         new = [await start_night(seed, 600) for seed in range(100, 106)]
         await asyncio.sleep(30)
         assert {world.job(each).state for each in new} == {"running"}
+
+    world.run(story())
+
+
+def test_a_coordinator_that_cannot_take_failing_traces_costs_an_agent_only_one_wait() -> None:
+    world = World(seed=1)
+    _, storage = world._new_machine("worker")
+    agent = Agent("host.agent.1", storage.bus, world.chance)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=0)
+        useless = world.coordinators[0].coordinator
+        assert useless is not None
+        useless._findings.admit = lambda found: False  # type: ignore[method-assign]
+        await storage.bus.subscribe(ROLL, agent._on_roll)
+        await storage.bus.subscribe(agent_subject(agent.session), agent._on_message)
+        await asyncio.sleep(3)
+        began_s = world.now_s
+        answers = [await agent.offer("nosuchjob", f"{number:064}") for number in range(30)]
+        assert answers.count(None) == 1 and world.now_s - began_s < 30
 
     world.run(story())

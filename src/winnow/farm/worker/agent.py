@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 ROLL_LASTS_S = 1.5
 LOOK_FOR_A_COORDINATOR_S = 0.2
 FINDING_PATIENCE_S = 10.0
+# A coordinator that left an offer unanswered gets no other for this long, unless they all did.
+AVOIDED_FOR_S = 300.0
 # Its tasks take up to 6 s to stop before this, and it is killed 15 s after SIGTERM.
 LEAVE_WITHIN_S = 7.0
 # The disk of an ephemeral machine goes with it. So while that has a failing trace, it waits out an
@@ -49,6 +51,7 @@ class Agent:
         self._chance = chance
         self._workers: dict[str, Worker] = {}
         self._roll: dict[str, float] = {}  # when each coordinator was last heard
+        self._avoided_until_s: dict[str, float] = {}  # by coordinator
         self._has_news = asyncio.Event()
         self._findings: dict[str, asyncio.Future[Taken]] = {}
 
@@ -118,13 +121,18 @@ class Agent:
         return await self._offer(Found(self.session, night, pack, is_pack=True, enclosed=enclosed))
 
     async def _offer(self, found: Found) -> Taken | None:
-        if (coordinator := self._any_coordinator()) is None:
+        avoided = {it: end_s for it, end_s in self._avoided_until_s.items() if end_s > _now_s()}
+        self._avoided_until_s = avoided if self._on_the_roll() - avoided.keys() else {}
+        if (coordinator := self._any_coordinator(but_for=self._avoided_until_s)) is None:
             return None
-        answer = self._findings[found.trace] = asyncio.get_running_loop().create_future()
+        answer = self._findings[found.trace] = asyncio.Future[Taken]()
         await self._send(coordinator, found)
         await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
         self._findings.pop(found.trace, None)
-        return answer.result() if answer.done() else None
+        if answer.done():
+            return answer.result()
+        self._avoided_until_s[coordinator] = _now_s() + AVOIDED_FOR_S
+        return None
 
     async def tell_of(self, campaign: str, trace: str) -> None:
         """Tells a coordinator of a failing trace that could not be uploaded so far."""
@@ -163,10 +171,14 @@ class Agent:
         subject = f"{messages.coordinator_subject(coordinator)}.{messages.machine_of(self.session)}"
         await self._bus.publish(subject, msgspec.msgpack.encode(message))
 
-    def _any_coordinator(self) -> str | None:
+    def _any_coordinator(self, but_for: Iterable[str] = ()) -> str | None:
+        others = sorted(self._on_the_roll().difference(but_for))
+        return self._chance.choice(others) if others else None
+
+    def _on_the_roll(self) -> set[str]:
         since_s = _now_s() - ROLL_LASTS_S
         self._roll = {name: at_s for name, at_s in self._roll.items() if at_s > since_s}
-        return self._chance.choice(sorted(self._roll)) if self._roll else None
+        return {*self._roll}
 
     def _on_roll(self, session: bytes) -> None:
         self._roll[session.decode()] = _now_s()
