@@ -74,20 +74,29 @@ def test_tasks_that_are_slow_on_every_machine_are_stopped_on_two_at_most(
     assert len(stopped_on) <= 2
 
 
-@pytest.mark.parametrize(("survey_s", "assembly_s"), [(0, 350), (55, 200)])
-def test_a_task_that_takes_minutes_on_any_machine_is_begun_three_times_at_most(
-    survey_s: float, assembly_s: float, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    world, honest, tries = World(seed=1), StandinPerformer.perform, list[Task]()
+def _slow_down(
+    world: World, monkeypatch: pytest.MonkeyPatch, survey_s: float, assemblies_s: list[float]
+) -> list[float]:
+    """Delays each survey, and the first tries at making the result. Notes when each try begins."""
+    honest, delays_s, tries_s = StandinPerformer.perform, iter(assemblies_s), list[float]()
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
         await asyncio.sleep(survey_s * isinstance(task.work, Survey))
         if isinstance(task.work, Assemble):
-            tries.append(task)
-            await asyncio.sleep(assembly_s * (len(tries) <= 3))
+            tries_s.append(world.now_s)
+            await asyncio.sleep(next(delays_s, 0))
         return await honest(self, task, permit)
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
+    return tries_s
+
+
+@pytest.mark.parametrize(("survey_s", "assembly_s"), [(0, 350), (55, 200)])
+def test_a_task_that_takes_minutes_on_any_machine_is_begun_three_times_at_most(
+    survey_s: float, assembly_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+    tries = _slow_down(world, monkeypatch, survey_s, assemblies_s=[assembly_s] * 3)
     check_answer(world, _search(world, cores=1), CAUSE)
     assert len(tries) == 3
 
@@ -125,15 +134,7 @@ def test_a_worker_that_freezes_just_after_checking_its_permit_starts_no_replay_l
 def test_a_hung_task_holds_no_search_for_30_s_though_its_others_are_slow(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    world, honest, tries_s = World(seed=1), StandinPerformer.perform, list[float]()
-
-    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
-        await asyncio.sleep(20 * isinstance(task.work, Survey))
-        if isinstance(task.work, Assemble):
-            tries_s.append(world.now_s)
-            await asyncio.sleep(500 * (len(tries_s) == 1))
-        return await honest(self, task, permit)
-
-    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world = World(seed=1)
+    tries_s = _slow_down(world, monkeypatch, survey_s=20, assemblies_s=[500])
     _search(world, cores=1)
     assert tries_s[1] - tries_s[0] <= 30
