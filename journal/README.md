@@ -713,6 +713,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
 - [No check of a fix replayed a duplicate that two bugs explain](bugs/no-fix-replayed-an-unsorted-duplicate.md)
 - [The check of a fix widened a mute](bugs/a-fix-widened-a-mute.md)
+- [A merge into a muted bug missed results that came after an earlier merge](bugs/a-second-merge-muted-too-little.md)
 - [An overload spoilt the second try of a lost run, and there was no third](bugs/an-overload-spoilt-a-lost-runs-second-try.md)
 - [A muted bug failed its night if one of its searches was still open at the end](bugs/a-muted-bugs-open-search-failed-its-night.md)
 - [A mute ignored how often its trigger needs an input](bugs/a-mute-ignored-how-often-an-input-came.md)

@@ -205,6 +205,16 @@ def test_a_bug_that_is_merged_into_a_muted_one_is_muted_too(project: Project) ->
     assert is_clean(project.night(V1))
 
 
+def test_a_merge_into_a_muted_bug_mutes_what_came_after_an_earlier_merge(project: Project) -> None:
+    muted, middle, first = (project.fail(V1, cause) for cause in ("a1", "b1", "c1"))
+    project.client.edit(muted, BugEdit(muted="it can wait"))
+    project.client.merge(first, middle)
+    project.fail(V1, "c2")
+    project.client.merge(middle, muted)
+    later = project.fail(V1, "c3")
+    assert project.client.bug(muted).beyond_mute == [later]
+
+
 def test_a_mute_covers_the_triggers_that_its_bug_had_when_it_was_last_muted(
     project: Project,
 ) -> None:

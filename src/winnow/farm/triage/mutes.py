@@ -29,9 +29,10 @@ class _Trigger(NamedTuple):
 
 
 class Mutes:
-    def __init__(self, pile_of: Mapping[str, str]) -> None:
-        """The caller keeps `pile_of` up to date with the pile of each job."""
+    def __init__(self, pile_of: Mapping[str, str], merged_into: Mapping[str, str]) -> None:
+        """The caller keeps both up to date: the pile of each job, and of each merged pile."""
         self._pile_of = pile_of
+        self._merged_into = merged_into
         self._triggers: dict[str, _Trigger] = {}  # by job
         self._muted_unix_s: dict[str, float] = {}  # these two by bug
         self._merged_unix_s: dict[str, float] = {}
@@ -61,6 +62,8 @@ class Mutes:
 
     def _was_meant(self, bug: str, result: Failure) -> bool:
         """Whoever merges a bug into a muted one means to mute the results that it has."""
-        pile = self._pile_of[result.job]
-        merged_unix_s = self._merged_unix_s.get(pile, 0) if pile != bug else 0
-        return result.ended_unix_s <= max(self._muted_unix_s[bug], merged_unix_s)
+        pile, meant_unix_s = self._pile_of[result.job], self._muted_unix_s[bug]
+        while pile in self._merged_into:
+            meant_unix_s = max(meant_unix_s, self._merged_unix_s.get(pile, 0))
+            pile = self._merged_into[pile]
+        return result.ended_unix_s <= meant_unix_s

@@ -81,10 +81,10 @@ class Sorter:
         self.states = BugStates()
         self._members: dict[str, _Member] = {}  # these two by job
         self._pile_of: dict[str, str] = {}
-        self.mutes = Mutes(self._pile_of)
         self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
+        self.mutes = Mutes(self._pile_of, self._merged_into)
         self._emptied: set[str] = set()  # these stay merged into the bugs that took their failures
         self._explanations = Explanations()
         self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
@@ -149,10 +149,9 @@ class Sorter:
             case records.Merged(bug, into) if self.resolve(bug) != self.resolve(into):
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
             case records.Unmerged(bug):
-                merges = self._merged_into.items()
-                self._merged_into = {
-                    it: to for it, to in merges if to != bug or it in self._emptied
-                }
+                for pile in self._merged_into.keys() - self._emptied:
+                    if self._merged_into[pile] == bug:
+                        del self._merged_into[pile]
             case records.Split() as split:
                 self._take_split(split, entry.unix_s)
         if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):
