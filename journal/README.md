@@ -847,6 +847,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Runs that were not traced were still misjudged](bugs/untraced-runs-were-still-misjudged.md)
 - [A daemon outlived a SIGKILL to all of Winnow](bugs/a-daemon-outlived-winnow.md)
 - [IPv6, multicast and abstract sockets were blamed on the controller](bugs/uncarried-traffic-was-blamed.md)
+- [An upgrade's links were blamed on a build, and excused another's crash](bugs/an-upgrades-links-were-blamed.md)
 - [Images lost the shared clock, and a clock's jump did nothing](bugs/images-lost-the-shared-clock.md)
 - [A handler for any class of a program's own hid a dead main thread](bugs/any-unknown-handler-hid-a-dead-main-thread.md)
 - [Links without ARP gave routers wrong verdicts](bugs/links-without-arp-gave-wrong-verdicts.md)

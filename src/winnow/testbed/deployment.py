@@ -299,9 +299,8 @@ class Deployment:
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
-        crashed = [
-            it.own_context.folder for it in self.supervisor.members if it.id in self._crashed
-        ]
+        members = (each for each in self.supervisor.members if each.id in self._crashed)
+        crashed = {each.own_context.folder: each.log_tail for each in members}
         of_files = self.full_disks.doubt or self.workspace.folders.doubt(crashed)
         if why := self.proxy.why_to_blame() or self.network.why_unfaithful or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)

@@ -174,8 +174,37 @@ def test_an_upgrade_passes_with_settings_that_are_written_as_a_script(tmp_path: 
     assert verdict_of(run(tmp_path, target, UPGRADE)) == "clean"
 
 
+_REPLACES = "Path(sys.argv[1]).touch(); os.replace(sys.argv[1], 'epoch')"
+_WITH_NO_LINKS = [
+    "import shutil; os.path.exists(it := sys.argv[1]) and shutil.rmtree(it); os.mkdir(it)",
+    "os.open(sys.argv[1], os.O_CREAT | os.O_NOFOLLOW)",
+]
+
+
+@pytest.mark.parametrize("start", _WITH_NO_LINKS, ids=["a folder", "a file"])
+def test_a_sole_replica_finds_its_own_files_and_no_links_after_an_upgrade(
+    tmp_path: Path, start: str
+) -> None:
+    assert verdict_of(run(tmp_path, _both_builds(start), UPGRADE)) == "clean"
+
+
+@pytest.mark.parametrize("start", _WITH_NO_LINKS, ids=["a folder", "a file"])
+def test_a_replica_that_dies_of_one_of_winnows_links_is_not_blamed(
+    tmp_path: Path, start: str
+) -> None:
+    with pytest.raises(ControllerError, match="only links"):
+        run(tmp_path, _both_builds(start, replicas=2), UPGRADE)
+
+
+def test_a_replaced_file_that_the_other_build_never_opens_excuses_no_crash(tmp_path: Path) -> None:
+    kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
+    trace = run(tmp_path, _both_builds(_REPLACES, replicas=2), UPGRADE, SETTLE, kill)
+    assert verdict_of(trace) == "crash"
+
+
 def test_no_build_is_blamed_once_a_rename_has_given_each_its_own_file(tmp_path: Path) -> None:
-    target = _both_builds("Path(sys.argv[1]).touch(); os.replace(sys.argv[1], 'epoch')", replicas=2)
+    reads = "signal.signal(signal.SIGHUP, lambda *_: open('epoch') and os._exit(1))"
+    target = _both_builds(f"{_REPLACES}; {reads}", replicas=2)
     kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
     with pytest.raises(ControllerError, match='has written "epoch"'):
         run(tmp_path, target, UPGRADE, SETTLE, kill)

@@ -1,4 +1,4 @@
-"""Hears of the names that come and go in some folders. See inotify(7)."""
+"""Hears of the files that come, go and are opened in some folders. See inotify(7)."""
 
 import ctypes
 import os
@@ -7,8 +7,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-_MOVED_OUT, _MOVED_IN, _CREATED, _DELETED = 0x40, 0x80, 0x100, 0x200
-_EVENT = struct.Struct("=i8xI")  # the number of its folder, and the length of the name that follows
+OPENED, CREATED = 0x20, 0x100
+_MOVED_OUT, _MOVED_IN, _DELETED = 0x40, 0x80, 0x200
+_EVENT = struct.Struct("=iI4xI")  # the number of its folder, its kind, and the length of its name
 
 
 class FolderNews:
@@ -17,20 +18,21 @@ class FolderNews:
         self.descriptor: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
         if self.descriptor < 0:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
-        kinds = _MOVED_OUT | _MOVED_IN | _CREATED | _DELETED
+        kinds = OPENED | CREATED | _MOVED_OUT | _MOVED_IN | _DELETED
         self._folders = {
             libc.inotify_add_watch(self.descriptor, bytes(each), kinds): each for each in folders
         }
 
-    def paths(self) -> Iterator[Path]:
+    def read(self) -> Iterator[tuple[Path, int]]:
+        """Yields each path with what has happened to it, in order."""
         events, at = b"", 0
         with suppress(BlockingIOError):
             events = os.read(self.descriptor, 1 << 16)
         while at < len(events):
-            number, length = _EVENT.unpack_from(events, at)
+            number, kind, length = _EVENT.unpack_from(events, at)
             at += _EVENT.size + length
             if name := events[at - length : at].rstrip(b"\0"):
-                yield self._folders[number] / os.fsdecode(name)
+                yield self._folders[number] / os.fsdecode(name), kind
 
     def close(self) -> None:
         os.close(self.descriptor)

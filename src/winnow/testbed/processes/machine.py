@@ -47,7 +47,9 @@ class Machine:
 
     def upgrade(self, process: str | None) -> None:
         """Makes these processes start as the target's own build from now on."""
-        self._workspace.folders.note_upgrade(self.main.around.poller)
+        around = self.main.around
+        is_of_all = len(self.named(process)) == len(around.wiring.processes)
+        self._workspace.folders.note_upgrade(around.poller, is_of_all=is_of_all)
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

@@ -6,18 +6,22 @@ at once while both builds run. Where that is not enough, the run gets no verdict
 """
 
 import os
-from collections.abc import Collection, Iterator
+import re
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from winnow.builds.working_trees import is_own_code
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.processes.folder_news import FolderNews
+from winnow.testbed.processes.folder_news import CREATED, OPENED, FolderNews
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
 _OF_SCRIPTS = {".py", ".js", ".lua", ".rb", ".sh"}
+_COMPLAINT_OF_A_LINK = re.compile(
+    r"sym(?:bolic )?link|ELOOP|ENOTDIR|not a (?:dir|regular|socket)", re.I
+)
 
 
 class WorkingFolders:
@@ -32,6 +36,8 @@ class WorkingFolders:
         self._shipped = files | {folder for path in files for folder in path.parents}
         self._links: dict[Path, Path] = {}  # those that Winnow has made, with where each leads
         self._news: FolderNews | None = None
+        self._stale: set[Path] = set()  # files whose links the other build has removed or replaced
+        self._opened_stale: set[Path] = set()
         self._before_command: dict[Path, int] | None = None
         self._missed = self._prepared_program = ""
         self.why_old_code_runs = ""
@@ -49,7 +55,15 @@ class WorkingFolders:
             if is_made and path.is_file() and is_own_code(path) and not is_settings:
                 self._prepared_program = path.name
 
-    def note_upgrade(self, poller: Poller) -> None:
+    def note_upgrade(self, poller: Poller, *, is_of_all: bool) -> None:
+        """If all processes are upgraded at once, the new build gets the files themselves."""
+        if is_of_all:
+            self.share()
+            for link, path in list(self._links.items()):
+                if path.is_relative_to(self.old) and link.is_symlink():
+                    self._remove(link)
+                    with suppress(OSError):  # a folder that is read-only stays, and is linked again
+                        path.rename(link)
         if self.old != self._new and not self._news:
             folders = {it for it in self._shipped if it.is_relative_to(self._new) and it.is_dir()}
             with suppress(OSError):  # the user has too many such watches
@@ -71,16 +85,26 @@ class WorkingFolders:
                 self._link_to(path)
 
     def _follow(self, news: FolderNews) -> None:
-        """A link that a process has removed is not put back, since it may want that name."""
-        for path in news.paths():
-            if path in self._links or path in self._shipped or path.name in _NEVER_SHARED:
-                continue
-            is_linked, exists = self._twin_of(path) in self._links, os.path.lexists(path)
-            with suppress(OSError):  # the processes may change a folder at any moment
-                if exists and not is_linked:
-                    self._link_to(path)
-                elif is_linked and not exists:
-                    self._remove(self._twin_of(path))
+        for path, kind in news.read():
+            if kind & OPENED:
+                self._opened_stale |= self._stale & {path}
+            elif path in self._links:
+                # It is not put back, since the process that has removed it may want that name.
+                if not (kind & CREATED or path.is_symlink()):
+                    self._stale.add(self._links[path])
+            elif not (path in self._shipped or path.name in _NEVER_SHARED):
+                self._update_link_to(path)
+
+    def _update_link_to(self, path: Path) -> None:
+        is_linked, exists = self._twin_of(path) in self._links, os.path.lexists(path)
+        with suppress(OSError):  # the processes may change a folder at any moment
+            if exists and not is_linked:
+                self._link_to(path)
+            elif is_linked and not exists:
+                self._remove(self._twin_of(path))
+
+    def _folder_of(self, path: Path) -> Path:
+        return self.old if path.is_relative_to(self.old) else self._new
 
     def _twin_of(self, path: Path) -> Path:
         if path.is_relative_to(self.old):
@@ -138,18 +162,24 @@ class WorkingFolders:
         changes = () if before is None else before.items() ^ self._versions().items()
         return self._missed or min((path.name for path, _ in changes), default="")
 
-    def doubt(self, of_the_crashed: Collection[Path]) -> str:
+    def doubt(self, last_words: Mapping[Path, str]) -> str:
         """Says so if a build may have failed only because it has a folder of its own. It takes the
-        folders of the crashed processes, where a file is stale if a rename has replaced its link.
+        folder of each crashed process, with the end of that one's log.
         """
-        stale = (
-            path.name
-            for link, path in self._links.items()
-            if link.exists() and not link.is_symlink()
-            if (self.old if self.old in path.parents else self._new) in of_the_crashed
-        )
-        name = self._missed_file() or next(stale, "")
-        return name and (
-            f'something has written "{name}" in one build\'s {{here}}, where the other did not see '
-            "it in time (keep that file in {state_dir})"
-        )
+        if self._news:
+            self._follow(self._news)
+        cut = (path for link, path in self._links.items() if not link.is_symlink())
+        stale = self._opened_stale if self._news else filter(Path.exists, cut)
+        names = (path.name for path in stale if self._folder_of(path) in last_words)
+        if name := self._missed_file() or min(names, default=""):
+            return (
+                f'something has written "{name}" in one build\'s {{here}}, where the other did not '
+                "see it in time (keep that file in {state_dir})"
+            )
+        with_links = {*map(self._folder_of, self._links)} & last_words.keys()
+        if any(_COMPLAINT_OF_A_LINK.search(last_words[folder]) for folder in with_links):
+            return (
+                "its {here} has only links to what the other build has made (keep such files in "
+                "{state_dir})"
+            )
+        return ""
