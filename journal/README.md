@@ -713,6 +713,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Duplicates that two bugs explained were filed under the commoner](bugs/duplicates-were-filed-by-a-majority.md)
 - [No check of a fix replayed a duplicate that two bugs explain](bugs/no-fix-replayed-an-unsorted-duplicate.md)
 - [The check of a fix widened a mute](bugs/a-fix-widened-a-mute.md)
+- [A campaign passes while the worker with its failing run is wholly cut off (open)](bugs/a-campaign-passes-while-its-worker-is-cut-off.md)
+- [A campaign stays unjudged for a late failure that has since been certified (open)](bugs/a-late-doubtful-failure-stays-unjudged.md)
 - [A merge into a muted bug missed results that came after an earlier merge](bugs/a-second-merge-muted-too-little.md)
 - [An overload spoilt the second try of a lost run, and there was no third](bugs/an-overload-spoilt-a-lost-runs-second-try.md)
 - [A muted bug failed its night if one of its searches was still open at the end](bugs/a-muted-bugs-open-search-failed-its-night.md)

@@ -11,7 +11,7 @@ Likewise a night or a campaign passed if the farm had refused its failing trace,
 
 Another independent check cut a worker off from the blobs alone, just as it found a crash. It named a trace to a coordinator only after the upload, and had dropped its task by then. So the run was made again elsewhere, and campaigns and nights passed. A worker now tells a coordinator of a trace as soon as an upload has failed, and every 2 s while one is slow.
 
-**Still open.** A worker that is dead, or cut off from the bus too, can tell nobody. If it stays away until its run has been made again and was clean, the campaign or the night passes. The failure gets its job when the worker returns. To hold every lost run against the build would fail sound nights whenever a worker is lost. `test_and_for_one_whose_worker_can_tell_nobody_until_the_run_has_been_made_again` is expected to fail.
+**Still open.** A worker that is dead, or cut off from the bus too, [can tell nobody](a-campaign-passes-while-its-worker-is-cut-off.md).
 
 **Test.** `tests/farm/simulation/test_cut_off_findings.py`, `test_a_campaign_waits_without_a_worker_for_a_trace_that_the_farm_has_no_room_for`, which used to accept "no violation" for a trace that never arrives, and `test_nor_if_the_farm_has_refused_its_failure`.
 

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import StandinPerformer, standin_trace
+from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.test_night import _jobs, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST
 from tests.farm.simulation.test_night_accounts import _ended as _night_ended
@@ -28,6 +28,18 @@ from winnow.trace.violation import Violation, Witness
 # ruff: noqa: F811
 
 
+def _doubtful_trace(planted: Planted, name: str, frozen_s: float) -> bytes:
+    trace = parse_trace(standin_trace(planted, name, name))
+    assert trace.summary.violation
+    summary = replace(
+        trace.summary,
+        violation=replace(trace.summary.violation, after_input=3),
+        trouble=Trouble(Reason.FROZEN, "a stall"),
+        frozen_s=frozen_s,
+    )
+    return encode_trace(replace(trace, summary=summary))
+
+
 def _fail_in_doubt(
     world: World, monkeypatch: pytest.MonkeyPatch, runs: int, frozen_s: float, replays: str
 ) -> None:
@@ -45,16 +57,7 @@ def _fail_in_doubt(
         if not isinstance(task.work, Fuzz) or len(made) == runs:
             return await honest(self, task, permit)
         made.append(task.id)
-        trace = parse_trace(standin_trace(planted, task.id, task.id))
-        assert trace.summary.violation
-        violation = replace(trace.summary.violation, after_input=3)
-        summary = replace(
-            trace.summary,
-            violation=violation,
-            trouble=Trouble(Reason.FROZEN, "a stall"),
-            frozen_s=frozen_s,
-        )
-        blob = await self._blobs.put(encode_trace(replace(trace, summary=summary)))
+        blob = await self._blobs.put(_doubtful_trace(planted, task.id, frozen_s))
         receipt = await world.ask(lambda each: each.frontend.take_finding(task.job, blob))
         await asyncio.sleep(1)
         return Fuzzed(7, "loop", receipt, is_in_doubt=True)
@@ -184,3 +187,20 @@ def test_a_correct_controller_that_failed_only_for_a_shortage_of_cpu_passes_its_
     _fail_in_doubt(world, monkeypatch, 1, 0, "clean")
     verdict = world.run(story()).verdict
     assert verdict and verdict.name == "passed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing looks at the campaign again")
+def test_a_doubtful_failure_that_comes_after_its_campaigns_end_fails_it_once_certified(
+    world: World,
+) -> None:
+    async def story() -> tuple[str, Job]:
+        await world.start(coordinators=1, workers=4)
+        (campaign,) = await _ended(world, await _start(world, range(1)))
+        trace = _doubtful_trace(PLANTED, "late", 0.3)
+        blob = await world.ask(lambda each: each.storage.blobs.put(trace))
+        receipt = await world.ask(lambda each: each.frontend.take_finding(campaign.job, blob))
+        await asyncio.sleep(600)
+        return world.job(receipt.job or "").state, world.job(campaign.job)
+
+    state, campaign = world.run(story())
+    assert (state, campaign.verdict and campaign.verdict.name) == ("done", "failed")
