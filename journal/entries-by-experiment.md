@@ -64,4 +64,6 @@ The old list's surplus was a second entry of `lost-update` and an unexplained on
 
 ## What is left
 
-A bug that does several sorts of harm still has an entry for each, as do the stale routes of one bug under different faults. We found no experiment that tells those from two bugs, short of a fix.
+A bug that does several sorts of harm still has an entry for each, as do the stale routes of one bug under different faults. We found no experiment that tells those from two bugs, short of a fix. To join them by a guess would let one bug's mute or ticket cover another, which is worse than a second entry.
+
+`test_one_bug_that_does_two_sorts_of_harm_has_one_entry` shows it on a real farm, with one wrong line that ends a thread in one trace and the program in another.

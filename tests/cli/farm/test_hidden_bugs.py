@@ -24,6 +24,33 @@ def healthy(network):
 """
 
 
+ONE_WRONG_LINE = """
+import asyncio, struct, sys, threading
+
+def reroute():
+    return {}["spare links"]
+
+async def serve(reader, writer):
+    writer.write(struct.pack("!BBHIBBHI", 4, 0, 8, 1, 4, 5, 8, 2))
+    try:
+        while True:
+            _, kind, length, _ = struct.unpack("!BBHI", await reader.readexactly(8))
+            await reader.readexactly(length - 8)
+            if kind == 12:
+                threading.Thread(target=reroute).start()
+    except (asyncio.IncompleteReadError, ConnectionError):
+        lost.set()
+
+async def main():
+    await asyncio.start_server(serve, "127.0.0.1", int(sys.argv[1]))
+    await lost.wait()
+    reroute()
+
+lost = asyncio.Event()
+asyncio.run(main())
+"""
+
+
 @pytest.fixture
 def two_complaints(tmp_path: Path) -> list[Path]:
     """Two traces, in which one invariant is broken with different words."""
@@ -45,6 +72,20 @@ def test_two_complaints_of_an_invariant_of_your_own_are_not_listed_as_one_bug(
 ) -> None:
     results = [as_json("minimize", it, "-o", it.with_suffix(".result")) for it in two_complaints]
     assert len({each["pattern"] for each in results}) == 2
+
+
+@pytest.mark.usefixtures("farm")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a fix shows that they are one")
+def test_one_bug_that_does_two_sorts_of_harm_has_one_entry(tmp_path: Path) -> None:
+    """One wrong line ends a thread when a link fails, and the program when a channel does."""
+    target, scenario = toy_target(tmp_path / "toy"), tmp_path / "channel.jsonl"
+    (target / "toy.py").write_text(ONE_WRONG_LINE)
+    settings = (target / "target.toml").read_text().replace('"crash"]', '"crash", "exception"]')
+    (target / "target.toml").write_text(settings)
+    scenario.write_text('{"do": "channel-down", "switch": 1, "replica": 0}')
+    fatal = tmp_path / "fatal.trace"
+    as_json("record", target, "-t", "ring:4", "-s", scenario, "-o", fatal, status=1)
+    assert bug_of(fatal) == bug_of(record_cuts(target, tmp_path / "logged.trace", (1, 2)))
 
 
 @pytest.mark.usefixtures("farm")

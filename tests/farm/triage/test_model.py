@@ -100,7 +100,10 @@ class Story:
     def _lacks_traces(self) -> bool:
         project = self.project
         deleted = (it for it in self.jobs if project.client.status(it).trace in project.deleted)
-        return any(project.bug(it).state not in ("fixed", "unsorted") for it in deleted)
+        bugs = ((job, project.bug(job)) for job in deleted)
+        return any(
+            it.state != "unsorted" for job, it in bugs if it.state != "fixed" or it.job == job
+        )
 
     def rename(self) -> None:
         project, cause = self.project, self.chance.choice(CAUSES)

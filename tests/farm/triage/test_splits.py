@@ -286,12 +286,6 @@ def test_the_fix_of_a_smaller_look_alike_closes_no_bug_that_was_muted_or_filed_b
     assert is_clean(project.night(build("v4"))) and project.bug(first).state == "fixed"
 
 
-@pytest.mark.xfail(strict=True, reason="only a fix shows that two diagnoses are one bug")
-def test_one_bug_that_does_two_sorts_of_harm_has_one_entry() -> None:
-    results = (failure(harm, "flap", pattern=harm) for harm in ("stale route", "loop"))
-    assert len(sorted_from(*results).bugs(0.0)) == 1
-
-
 def test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures(project: Project) -> None:
     one, other, third = (project.fail(V1, cause) for cause in ("a1", "b1", "c1"))
     old_id = project.client.edit(other, BugEdit(ticket="NET-1")).bug
