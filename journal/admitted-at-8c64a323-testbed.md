@@ -24,7 +24,8 @@
 
 | Promise | End |
 |---|---|
-| A controller cannot reach the rest of its working tree | Not kept. [To hide the tree gave wrong verdicts](a-build-is-a-frozen-tree.md#hiding-the-working-tree-failed), so later code is noticed instead |
+| A controller cannot reach the rest of its working tree | Not kept. [To hide the tree gave wrong verdicts](a-build-is-a-frozen-tree.md#hiding-the-working-tree-failed), so later code is noticed instead. A program may answer a hidden file in any way, so X16's earlier wording and right verdicts exclude each other |
+| V102: a violation is reported whenever it outlasts `grace` while a majority runs | Not kept within `startup` of a restart that the majority needs. With no `ready` condition, a correct replica that loads and a faulty one that is late [send the same messages at the same times](bugs/a-loading-replica-was-blamed.md), so any verdict is wrong for one of them. Such a run never passes |
 | Status 1 is only for a violation that stood after `grace` | As safe: a crash always counted at once, and the others that do are new invariants |
 | A controller can rename in its build, and call any port of its machine | The first holds in traced runs. A refused first call gives no verdict |
 | Open bugs were renamed as limits | The four of them that are about one run now give no verdict, as above |

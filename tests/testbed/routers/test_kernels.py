@@ -118,6 +118,12 @@ def test_a_route_with_no_gateway_that_no_host_is_reached_by_costs_no_verdict(
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Winnow has switched it off already")
+def test_a_router_that_switches_arp_off_does_not_pass(tmp_path: Path) -> None:
+    script = f"{ROUTE}; ip link set eth1 arp off"
+    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending != "clean"
+
+
 def test_a_router_that_sets_its_own_mac_address_still_reaches_its_neighbour(tmp_path: Path) -> None:
     serves = f"{sys.executable} -c 'from socket import *; create_server((\"\", 179)).accept()'"
     script = f"ip link set eth1 address 02:00:00:00:00:0{{{{ switch }}}}; {serves}"
