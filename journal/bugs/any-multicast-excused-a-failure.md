@@ -10,4 +10,6 @@
 
 **Cost.** One more socket for each process. To close one took 36 ms, so a thread does that.
 
-**Test.** `test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash`, `test_one_multicast_to_a_served_port_is_not_lost_in_a_flood_of_others`.
+**What failed.** An independent attempt to break that fix served the group on port 45588, which was taken for a sender's, and was blamed. A port that has been sent to now counts whatever its number.
+
+**Test.** `test_uncarried_datagrams_to_a_served_port_in_the_ephemeral_range_are_not_blamed`, `test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash`, `test_one_multicast_to_a_served_port_is_not_lost_in_a_flood_of_others`.

@@ -8,6 +8,8 @@
 
 **Fix.** A built-in error is caught only by a built-in class, or by one of `socket`'s aliases. For any other error whose bases are not known, the handler must name it, or log a traceback and not exit.
 
-**Cost.** A threaded script gets no verdict if its top level logs a built-in error under a tuple that it has given a name, as in `except ERRORS`.
+**What failed.** An independent attempt to break that fix lost correct loops' verdicts to a named tuple of errors, to a library's namesake of a built-in error, and to a function of their own that logs. Those count as handlers again.
 
-**Test.** The last five cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.
+**Cost.** A threaded script gets no verdict if its top level catches a subclass of a library's error, and logs it by a method of its own. And an error of its own still passes under an unrelated handler that logs and goes on, which reads just like a handler for its base.
+
+**Test.** The last eight cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.

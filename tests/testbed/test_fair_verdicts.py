@@ -523,6 +523,19 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         ("try: json.loads('')\n    except (OSError, socket.herror): print('bye')", "may have died"),
         ("try: open('')\n    except socket.error: traceback.print_exc()", "clean"),
         ("try: json.loads('')\n    except json.JSONDecodeError: traceback.print_exc()", "clean"),
+        (
+            "KNOWN = IndexError,\n    try: [].pop()\n    except KNOWN: traceback.print_exc()",
+            "clean",
+        ),
+        (
+            "import multiprocessing as it\n    try: raise it.TimeoutError\n"
+            "    except it.ProcessError: traceback.print_exc()",
+            "clean",
+        ),
+        (
+            "log = traceback.print_exc\n    try: json.loads('')\n    except ValueError: log()",
+            "clean",
+        ),
     ],
     ids=[
         "dies",
@@ -537,6 +550,9 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         "dies of a library's error",
         "catches by an alias",
         "catches a library's error",
+        "catches by a named tuple",
+        "catches a built-in error's namesake",
+        "logs by a function of its own",
     ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(
@@ -671,6 +687,15 @@ def test_a_multicast_to_a_port_that_nobody_serves_excuses_no_crash(
     listens, sends = _UNCARRIED[name]
     target = _calling_a_helper(listens, sends.replace("7000", "7001"), after_s=0)
     assert verdict_of(run(tmp_path, target, LINK_DOWN)) == "crash"
+
+
+@pytest.mark.parametrize("name", ["sent multicast", "UDP by IPv6"])
+def test_uncarried_datagrams_to_a_served_port_in_the_ephemeral_range_are_not_blamed(
+    tmp_path: Path, name: str
+) -> None:
+    listens, sends = (each.replace("7000", "45588") for each in _UNCARRIED[name])
+    with pytest.raises(ControllerError, match=name):
+        run(tmp_path, _calling_a_helper(listens, sends, after_s=0), LINK_DOWN)
 
 
 def test_one_multicast_to_a_served_port_is_not_lost_in_a_flood_of_others(tmp_path: Path) -> None:

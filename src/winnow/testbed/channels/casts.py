@@ -6,7 +6,6 @@ It takes a packet socket, since a raw one gets a multicast only if its sender ha
 
 import socket
 import struct
-from collections.abc import Set
 from contextlib import suppress
 from threading import Thread
 
@@ -58,11 +57,12 @@ class Casts:
                     udp_at = _IPV6_HEADERS_BYTES.get(packet[_NEXT_HEADER_AT], _HEAD_BYTES)
                 self._ports.add(int.from_bytes(packet[udp_at + 2 : udp_at + 4]))
 
-    def may_have_gone_to(self, ports: Set[int]) -> bool:
+    def ports(self) -> tuple[set[int], bool]:
+        """Those that have been sent to, and whether there may have been others."""
         self.read()
         _, lost = struct.unpack("II", self.socket.getsockopt(_OF_PACKET_SOCKETS, _STATISTICS, 8))
         self._has_lost_any |= lost > 0
-        return self._has_lost_any or not self._ports.isdisjoint(ports)
+        return self._ports, self._has_lost_any
 
     def close(self) -> None:
         """The kernel takes some 35 ms to close a packet socket, which the run need not wait for."""

@@ -48,6 +48,11 @@ class _Awaited:
     abstract_sockets: dict[str, int] = field(default_factory=dict)  # each name with its type
 
 
+def _servers_among(ports: set[int]) -> set[int]:
+    """A UDP socket that only sends cannot be told from a server, except by its port."""
+    return {each for each in ports if each not in DEFAULT_EPHEMERAL_PORTS}
+
+
 class UncarriedTraffic:
     def __init__(
         self, poller: Poller, clock: SkippingClock, udp_ports_of: Callable[[ProcessId], set[int]]
@@ -77,15 +82,12 @@ class UncarriedTraffic:
                 self._refused.add((caller, int.from_bytes(heard.recv(_PORT_BYTES))))
 
     def look_at(self, process: ProcessId) -> None:
-        """A UDP socket that only sends cannot be told from a server, except by its port."""
         stack, awaited = self._stacks[process], self._awaited[process]
         awaited.ipv6_ports |= stack.waiting_ports(socket.IPPROTO_TCP, socket.AF_INET6)
-        if servers := {
-            it for it in self._udp_ports_of(process) if it not in DEFAULT_EPHEMERAL_PORTS
-        }:
-            awaited.udp_ports |= servers
+        if ports := self._udp_ports_of(process):
+            awaited.udp_ports |= ports
             by_ipv6 = stack.waiting_ports(socket.IPPROTO_UDP, socket.AF_INET6)
-            awaited.udp_ports_of_ipv6 |= servers & by_ipv6
+            awaited.udp_ports_of_ipv6 |= ports & by_ipv6
         for found in _ABSTRACT_SOCKET.finditer(stack.table("unix")):
             awaited.abstract_sockets[found["name"].rstrip("@")] = int(found["kind"])
 
@@ -112,7 +114,7 @@ class UncarriedTraffic:
             of_ipv6 = awaited.udp_ports_of_ipv6
             has_sent = counters["Udp6OutDatagrams"] and self._may_have_sent(sender, of_ipv6)
             # A datagram with no route never becomes a packet, so its port is not known.
-            if has_sent or (counters["Ip6OutNoRoutes"] and of_ipv6):
+            if has_sent or (counters["Ip6OutNoRoutes"] and _servers_among(of_ipv6)):
                 yield f'"{sender.name}" sent UDP by IPv6'
             for name, kind in (
                 awaited.abstract_sockets.items() if other.machine == sender.machine else ()
@@ -123,7 +125,8 @@ class UncarriedTraffic:
 
     def _may_have_sent(self, sender: ProcessId, ports: set[int]) -> bool:
         casts = self._casts.get(sender)
-        return bool(ports) and (casts is None or casts.may_have_gone_to(ports))
+        sent_to, has_missed_any = casts.ports() if casts else (set[int](), True)
+        return bool(sent_to & ports or (has_missed_any and _servers_among(ports)))
 
     def close(self) -> None:
         self._stacks.clear()

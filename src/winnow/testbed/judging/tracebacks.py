@@ -27,6 +27,7 @@ _ANNOUNCEMENT = re.compile(
 _CHAINED = "During handling of the above exception", "The above exception was the direct"
 _OPTIONS_WITH_VALUES = ("-W", "-X")
 _ALIASES = {"error": "OSError", "timeout": "TimeoutError"}  # as `socket` has them
+_NAME_OF_A_CLASS = re.compile(r"_*[A-Z]+[a-z]")
 _LOGS_A_TRACEBACK = re.compile(r"exception\(|exc_info|traceback|_exc\(")
 
 
@@ -59,7 +60,7 @@ class TracebackWatch:
             reading.first_frame = _FRAME.fullmatch(line)
         elif (frame := reading.first_frame) and not line.startswith(" "):
             reading.first_frame = None
-            self._judge(member, frame, error=line.partition(":")[0].rpartition(".")[2])
+            self._judge(member, frame, error=line.partition(":")[0])
         reading.last_line = line or reading.last_line
 
     def _judge(self, member: Member, frame: re.Match[str], error: str) -> None:
@@ -125,15 +126,24 @@ def _may_take(handler: ast.ExceptHandler, error: str) -> bool:
     """
     written = re.findall(r"[\w.]+", ast.unparse(handler.type) if handler.type else "Exception")
     names = {each.rpartition(".")[2] for each in written}
-    if not names.isdisjoint((error, "BaseException")):
+    if not names.isdisjoint((error.rpartition(".")[2], "BaseException")):
         return True
-    caught = [_builtin(_ALIASES.get(each, each)) for each in names]
-    if raised := _builtin(error):
-        return any(each and issubclass(raised, each) for each in caught)
+    caught = {each: _builtin(_ALIASES.get(each, each)) for each in names}
+    known = tuple(filter(None, caught.values()))
+    if issubclass(_builtin(error) or Exception, known):
+        return True
+    if _builtin(error):  # which no class of the program's takes, but a tuple of classes may
+        may_take = any(not (it or _NAME_OF_A_CLASS.match(name)) for name, it in caught.items())
+    else:
+        may_take = any(it is None or issubclass(it, Exception) for it in caught.values())
+    return may_take and _may_log_and_go_on(handler)
+
+
+def _may_log_and_go_on(handler: ast.ExceptHandler) -> bool:
     source = "\n".join(map(ast.unparse, handler.body))
-    logs_it = bool(_LOGS_A_TRACEBACK.search(source)) and "exit(" not in source
-    may_be_its_base = any(each is None or issubclass(each, Exception) for each in caught)
-    return Exception in caught or (logs_it and may_be_its_base)
+    called = (node.func for node in ast.walk(handler) if isinstance(node, ast.Call))
+    calls_its_own = any(isinstance(it, ast.Name) and not hasattr(builtins, it.id) for it in called)
+    return bool(calls_its_own or _LOGS_A_TRACEBACK.search(source)) and "exit(" not in source
 
 
 def _builtin(name: str) -> type | None:
