@@ -203,8 +203,12 @@ def test_a_replaced_file_that_the_other_build_never_opens_excuses_no_crash(tmp_p
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows whose each file is")
-def test_a_replica_that_dies_in_silence_of_one_of_winnows_links_is_not_blamed(tmp_path: Path) -> None:
-    target = _both_builds("os.path.islink(it := sys.argv[1]) and os._exit(1); open(it, 'w')", replicas=2)
+def test_a_replica_that_dies_in_silence_of_one_of_winnows_links_is_not_blamed(
+    tmp_path: Path,
+) -> None:
+    target = _both_builds(
+        "os.path.islink(it := sys.argv[1]) and os._exit(1); open(it, 'w')", replicas=2
+    )
     assert verdict_of(run(tmp_path, target, UPGRADE)) == "clean"
 
 
