@@ -6,10 +6,12 @@
 
 **Cause.** Each build has its own `{here}`, and [an earlier fix](an-upgrade-lost-what-prepare-had-made.md) only linked the old one's files into the new one's.
 
-**Fix.** Builds with equal `files` share one folder. Otherwise links go both ways, and go with their files. From the first upgrade on, inotify keeps them up to date between commands too, since an old replica was blamed for missing a file that a new one had just made. A log is read on by the same reader. A failure gets no verdict if an input has written a file that the old build could not see in time, and a run does not pass if `prepare` has made a program. To mount each build's files into one folder was rejected: `sed -i` then fails, and namespaces may be denied.
+**Fix.** Builds with equal `files` share one folder. Otherwise links go both ways, and go with their files. A crash gets no verdict if its log calls a file missing that only the other folder has. A log is read on by the same reader. A failure gets no verdict if an input has written a file that the old build could not see in time, and a run does not pass if `prepare` has made a program. To mount each build's files into one folder was rejected: `sed -i` then fails, and namespaces may be denied.
 
 **What failed.** An independent attempt to break that fix wrote a shared file by renaming, which replaced its link. That now takes the verdict of a crash of the build with the stale file. To doubt every failure beside such a file, or beside a new one, was undone: any log excused a real crash. And a `settings.py` in a state folder was taken for a program, which a script there no longer is.
 
-**Still open.** A build that removes, renames or replaces the other's file changes only its link. To do the same to the file would destroy data that a renamed link still leads to, as after `mv state state.bak`. And two builds can make one name within the moment that Winnow takes to link it. `test_a_file_of_the_old_builds_that_the_new_one_removes_is_gone_for_both` shows the first.
+To link each new file at once, by inotify, was undone too. Replicas that take turns under a lock are quicker than Winnow, so they still missed files, and now also met dangling links: 6 of 6 correct runs failed that had passed.
+
+**Still open.** A build that misses the other's new file in silence is blamed, as `test_the_old_build_sees_a_file_that_the_new_one_has_just_made` shows. A build that removes, renames or replaces the other's file changes only its link. To do the same to the file would destroy data that a renamed link still leads to, as after `mv state state.bak`. `test_a_file_of_the_old_builds_that_the_new_one_removes_is_gone_for_both` shows that.
 
 **Test.** The last tests but one of `tests/testbed/faults/test_upgrades.py`, from `test_a_file_that_the_old_build_has_removed_is_gone_for_the_new_one` on.

@@ -232,9 +232,29 @@ def _sharing(new_does: str, old_expects: str) -> Target:
 _MIXED = UPGRADE, SETTLE, {"do": "link-down", "a": 1, "b": 2}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is linked only before a command")
 def test_the_old_build_sees_a_file_that_the_new_one_has_just_made(tmp_path: Path) -> None:
     target = _sharing("Path('a').touch()", "os.access('a', 0)")
     assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
+
+
+def test_a_build_is_not_blamed_if_it_says_that_it_lacks_a_file_of_the_others(
+    tmp_path: Path,
+) -> None:
+    with pytest.raises(ControllerError, match='has written "a"'):
+        run(tmp_path, _sharing("Path('a').touch()", "open('a')"), *_MIXED)
+    assert (
+        verdict_of(run(tmp_path, _sharing("Path('a').touch()", "open('ab')"), *_MIXED)) == "crash"
+    )
+
+
+def test_a_crash_in_a_function_called_write_loop_is_no_complaint_of_a_link(tmp_path: Path) -> None:
+    assert verdict_of(run(tmp_path, _sharing("writeLoop()", "True"), UPGRADE)) == "crash"
+
+
+def test_a_file_that_an_upgraded_build_makes_gets_no_twin_in_its_folder(tmp_path: Path) -> None:
+    counts = "Path('job').touch(); time.sleep(1); (_,) = Path().rglob('job')"
+    assert verdict_of(run(tmp_path, _sharing(counts, "True"), *_MIXED)) == "clean"
 
 
 def test_a_file_that_the_new_build_makes_and_removes_is_gone_for_the_old(tmp_path: Path) -> None:

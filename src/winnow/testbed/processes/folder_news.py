@@ -1,4 +1,4 @@
-"""Hears of the files that come, go and are opened in some folders. See inotify(7)."""
+"""Hears of the files that are opened, renamed or removed in some folders. See inotify(7)."""
 
 import ctypes
 import os
@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-OPENED, CREATED = 0x20, 0x100
+OPENED = 0x20
 _MOVED_OUT, _MOVED_IN, _DELETED = 0x40, 0x80, 0x200
 _EVENT = struct.Struct("=iI4xI")  # the number of its folder, its kind, and the length of its name
 
@@ -18,7 +18,7 @@ class FolderNews:
         self.descriptor: int = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
         if self.descriptor < 0:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
-        kinds = OPENED | CREATED | _MOVED_OUT | _MOVED_IN | _DELETED
+        kinds = OPENED | _MOVED_OUT | _MOVED_IN | _DELETED
         self._folders = {
             libc.inotify_add_watch(self.descriptor, bytes(each), kinds): each for each in folders
         }

@@ -1,8 +1,8 @@
 """Makes the working folders of an upgrade's two builds behave as one.
 
 Each build needs its own files under the same names, so each has a {here} unless those are equal.
-All else that is made in one folder gets a link in the other, before each command and upgrade, and
-at once while both builds run. Where that is not enough, the run gets no verdict.
+All else that is made in one folder gets a link in the other, before each command and upgrade. Where
+that is not enough, the run gets no verdict.
 """
 
 import os
@@ -14,14 +14,15 @@ from pathlib import Path
 
 from winnow.builds.working_trees import is_own_code
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.processes.folder_news import CREATED, OPENED, FolderNews
+from winnow.testbed.processes.folder_news import OPENED, FolderNews
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
 _OF_SCRIPTS = {".py", ".js", ".lua", ".rb", ".sh"}
 _COMPLAINT_OF_A_LINK = re.compile(
-    r"sym(?:bolic )?link|ELOOP|ENOTDIR|not a (?:dir|regular|socket)", re.I
+    r"sym(?:bolic )?link|\b(?:ELOOP|ENOTDIR)\b|not a (?:dir|regular|socket)", re.I
 )
+_COMPLAINT_OF_A_LACK = re.compile(r"no ?such ?file|not ?found|not exist|\bENOENT\b", re.I)
 
 
 class WorkingFolders:
@@ -88,20 +89,8 @@ class WorkingFolders:
         for path, kind in news.read():
             if kind & OPENED:
                 self._opened_stale |= self._stale & {path}
-            elif path in self._links:
-                # It is not put back, since the process that has removed it may want that name.
-                if not (kind & CREATED or path.is_symlink()):
-                    self._stale.add(self._links[path])
-            elif not (path in self._shipped or path.name in _NEVER_SHARED):
-                self._update_link_to(path)
-
-    def _update_link_to(self, path: Path) -> None:
-        is_linked, exists = self._twin_of(path) in self._links, os.path.lexists(path)
-        with suppress(OSError):  # the processes may change a folder at any moment
-            if exists and not is_linked:
-                self._link_to(path)
-            elif is_linked and not exists:
-                self._remove(self._twin_of(path))
+            elif path in self._links and not path.is_symlink():
+                self._stale.add(self._links[path])
 
     def _folder_of(self, path: Path) -> Path:
         return self.old if path.is_relative_to(self.old) else self._new
@@ -162,6 +151,15 @@ class WorkingFolders:
         changes = () if before is None else before.items() ^ self._versions().items()
         return self._missed or min((path.name for path, _ in changes), default="")
 
+    def _lacked_in(self, folder: Path, last_words: str) -> set[str]:
+        """The files that a log calls missing, and that only the other build's folder has."""
+        complaints = " ".join(filter(_COMPLAINT_OF_A_LACK.search, last_words.splitlines()))
+        others = self._entries_of(self._new if folder == self.old else self.old)
+        unlinked = {
+            it.name for it in others if not (it in self._shipped or self._twin_of(it).exists())
+        }
+        return unlinked.intersection(re.findall(r"[\w.+@-]+", complaints))
+
     def doubt(self, last_words: Mapping[Path, str]) -> str:
         """Says so if a build may have failed only because it has a folder of its own. It takes the
         folder of each crashed process, with the end of that one's log.
@@ -171,13 +169,13 @@ class WorkingFolders:
         cut = (path for link, path in self._links.items() if not link.is_symlink())
         stale = self._opened_stale if self._news else filter(Path.exists, cut)
         names = (path.name for path in stale if self._folder_of(path) in last_words)
-        if name := self._missed_file() or min(names, default=""):
+        lacked = (name for each in last_words.items() for name in self._lacked_in(*each))
+        if name := self._missed_file() or min([*names, *lacked], default=""):
             return (
                 f'something has written "{name}" in one build\'s {{here}}, where the other did not '
                 "see it in time (keep that file in {state_dir})"
             )
-        with_links = {*map(self._folder_of, self._links)} & last_words.keys()
-        if any(_COMPLAINT_OF_A_LINK.search(last_words[folder]) for folder in with_links):
+        if self._links and any(map(_COMPLAINT_OF_A_LINK.search, last_words.values())):
             return (
                 "its {here} has only links to what the other build has made (keep such files in "
                 "{state_dir})"
