@@ -241,11 +241,10 @@ def test_the_old_build_sees_a_file_that_the_new_one_has_just_made(tmp_path: Path
 def test_a_build_is_not_blamed_if_it_says_that_it_lacks_a_file_of_the_others(
     tmp_path: Path,
 ) -> None:
+    needs = "os.system('cat {}') == 0 or os._exit(1)".format
     with pytest.raises(ControllerError, match='has written "a"'):
-        run(tmp_path, _sharing("Path('a').touch()", "open('a')"), *_MIXED)
-    assert (
-        verdict_of(run(tmp_path, _sharing("Path('a').touch()", "open('ab')"), *_MIXED)) == "crash"
-    )
+        run(tmp_path, _sharing("Path('a').touch()", needs("a")), *_MIXED)
+    assert verdict_of(run(tmp_path, _sharing("Path('a').touch()", needs("ab")), *_MIXED)) == "crash"
 
 
 def test_a_crash_in_a_function_called_write_loop_is_no_complaint_of_a_link(tmp_path: Path) -> None:
