@@ -6,10 +6,10 @@
 
 **Cause.** A ledger that could not be fetched was treated like one that was lost.
 
-**Fix.** The restore stops before it replaces the ledger, unless each store's copy is absent or damaged.
+**Fix.** The restore stops before it replaces the ledger, unless each store's copy is absent or damaged. An independent attempt to break that found that it still made do with a lagging store's shorter ledger. It now falls back only on an equal copy.
 
-**Cost.** Such a restore must be repeated. A farm whose six ledgers were overwritten or cut short as it ran was still restored at the first try.
+**Cost.** Such a restore must be repeated. Stores whose ledgers were overwritten as they ran take some seconds to say so. That stopped three restores of four, so a restore now waits for them.
 
 **Still open.** If every copy is lost, the later revocations are lost like all other writes since the backup. No fix is possible, since no other disk has them. To void all tokens and keys at each restore would lock the operator out too.
 
-**Test.** The second case of `test_a_token_that_was_revoked_after_the_backup_stays_revoked`. The third is expected to fail.
+**Test.** The second case of `test_a_token_that_was_revoked_after_the_backup_stays_revoked`. The third is expected to fail. Also `test_a_restore_does_not_make_do_with_the_revocations_of_a_store_that_lags`.

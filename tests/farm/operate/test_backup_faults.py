@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import msgspec
@@ -724,7 +725,7 @@ async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
         is_full = sqlite3.OperationalError("database or disk is full")
         with (
             patch.object(revocations, "send", side_effect=is_full),
-            pytest.raises(UnavailableError, match="disk is full"),
+            pytest.raises(BadInputError, match="disk is full"),
         ):
             await restore(config.store.access, saved, may_replace=True)
     await restore(config.store.access, saved, may_replace=True)
@@ -751,3 +752,28 @@ async def test_an_operator_who_took_over_after_the_backup_is_not_locked_out_by_a
             book = TokenBook(storage.ledger, config.coordinator.tokens)
             await patiently(book.refresh)
         assert [each.name for each in book.holders() if each.is_operator] == ["bob"]
+
+
+async def test_a_restore_does_not_make_do_with_the_revocations_of_a_store_that_lags(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    await submit(rig, a_trace(0), "key")
+    await back_up(access, saved)
+    earlier = (await rig.whole(*STORES))["store5"]
+    await submit(rig, a_trace(1), "later")
+    reports, snapshot = calls.Caller.reports, calls.Caller.snapshot
+
+    async def with_a_laggard(*arguments: Any) -> dict[str, calls.Report]:
+        return await reports(*arguments) | {"store5": earlier}
+
+    def only_the_shorter_fits(caller: calls.Caller, store: StoreAddress, *others: Any) -> Any:
+        if store.name != "store5":
+            raise UnavailableError("the longer ledger does not get through")
+        return snapshot(caller, store, *others)
+
+    monkeypatch.setattr(calls.Caller, "reports", with_a_laggard)
+    monkeypatch.setattr(calls.Caller, "snapshot", only_the_shorter_fits)
+    monkeypatch.setattr(backup, "patiently", lambda act: act())
+    with pytest.raises(UnavailableError, match="revocations cannot be read"):
+        await restore(access, saved, may_replace=True)

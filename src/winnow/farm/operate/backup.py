@@ -327,7 +327,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         with contextlib.closing(backup):
             wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
-            await revocations.carry_over(access, backup)
+            await patiently(partial(revocations.carry_over, access, backup))
             await epochs.decree(access, backup)
     return transfer
 

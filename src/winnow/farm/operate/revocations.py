@@ -22,8 +22,11 @@ from winnow.farm.storage.access.interface import EMPTY, StoreError, UnavailableE
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
 from winnow.farm.storage.ledger.quorum import most_advanced
+from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
+
+_NOT_REPLACED = "the farm's ledger was not replaced, since its revocations cannot be read"
 
 
 async def carry_over(access: Access, backup: Copy) -> None:
@@ -36,9 +39,9 @@ async def carry_over(access: Access, backup: Copy) -> None:
 
 
 async def _entries_on_the_farm(access: Access) -> dict[str, set[bytes]]:
-    """Reads the most advanced copy that can be had, since such a farm may well lack a quorum.
+    """Reads the most advanced copy that is not damaged, since such a farm may lack a quorum.
 
-    Raises UnavailableError if none can be read now, though one may be sound.
+    Raises UnavailableError if no store with that copy can give it now.
     """
     obstacle: Exception | None = None
     async with contextlib.aclosing(Caller(access)) as caller:
@@ -55,14 +58,15 @@ async def _entries_on_the_farm(access: Access) -> dict[str, set[bytes]]:
                     take = partial(copy.take, epoch=head.epoch, is_new=True)
                     await send(partial(caller.snapshot, store), None, take)
                     return {log: _entries_in(copy, log)[0] for log in (REVOKED_LOG, tokens.LOG)}
-            except (StoreError, DamagedCopyError, sqlite3.Error, OSError) as error:
+            except (StoreError, DamagedCopyError) as error:
                 logger.warning("the revocations that %s knows cannot be read: %s", name, error)
-                obstacle = obstacle if isinstance(error, DamagedCopyError) else error
+                if not isinstance(error, DamagedCopyError):
+                    obstacle = error
+                    heads = {other: its for other, its in heads.items() if its == head}
+            except (sqlite3.Error, OSError) as error:
+                raise BadInputError(f"{_NOT_REPLACED}: {error} (make room in TMPDIR)") from error
     if obstacle:
-        raise UnavailableError(
-            f"the farm's ledger was not replaced, since its revocations cannot be read: {obstacle}"
-            " (make room for it in TMPDIR, or restart the stores, and restore again)"
-        )
+        raise UnavailableError(f"{_NOT_REPLACED}: {obstacle} (restart the stores)")
     return {}
 
 
