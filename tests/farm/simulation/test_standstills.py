@@ -174,8 +174,8 @@ def test_as_many_hung_replays_count_against_a_certificate_as_it_can_bear() -> No
     stragglers, replay = Stragglers(), Replay("trace", 0, Subsequence((1,)), True, real_time=True)
     for _ in range(3):
         stragglers.note_answer(replay, Replayed(Attempt("reproduced", "", seconds=2.0)))
-    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabbb"]
-    assert [*map(type, answers)] == [Replayed, Replayed, Replayed, Failed, type(None)]
+    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabb"]
+    assert [*map(type, answers)] == [Replayed, Replayed, Replayed, type(None)]
 
 
 def test_no_worker_rests_for_over_two_minutes_after_a_shortage_of_cpu(

@@ -1,6 +1,7 @@
 """Two machines that keep calling, and never end a task, hold no search for 30 s."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -14,6 +15,7 @@ from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE
 from tests.farm.simulation.world import World
 from winnow.farm.messages import Assemble, Audit, Outcome, Replay, Survey, Task, Work
 from winnow.farm.worker.node import Permit
+from winnow.replay.attempt import Subsequence
 
 # Which tasks hang, and whether they first start their replay.
 HANGS: dict[str, tuple[Callable[[Work], bool], bool]] = {
@@ -50,6 +52,27 @@ def test_two_machines_on_which_tasks_hang_hold_no_search_for_30_s(
     starts_s = [each.at_s for each in world.sightings if each.event == "start"]
     assert len(sick) == 2 and world.now_s < 90
     assert max(later - each for each, later in pairwise([3, *starts_s, world.now_s])) <= 30
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_three_in_five_of_all_the_replays_that_a_certificate_began_have_hit(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, sick = World(seed), StandinPerformer.perform, set[str]()
+    hung = Counter[Subsequence]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        work, machine = task.work, _machine_at_work(world)
+        if isinstance(work, Replay) and work.in_batch and len(sick | {machine}) <= 2:
+            sick.add(machine)
+            await permit()
+            hung[work.subsequence] += 1
+            await asyncio.sleep(500)
+        return await honest(self, task, permit)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    check_answer(world, _search(world, cores=4), CAUSE)
+    assert len(sick) == 2 and 5 / (5 + max(hung.values())) >= 3 / 5
 
 
 @pytest.mark.parametrize("kind", [Survey, Replay, Audit, Assemble])

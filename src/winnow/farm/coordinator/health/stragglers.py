@@ -8,16 +8,17 @@ The controller may just as well hang now and then on any machine. So a straggler
 certificate, as one more replay that did not show the bug. To stop it can then pass no batch that
 would have failed. Nor can it fail a dependable bug, since five hits of eight are enough.
 
-Two sick machines can hold four replays of one certificate. The fourth is merely lost, since by then
-all five replays that are judged must show the bug.
+A fourth would be too many, and is waited for. So only one machine gets two replays of a certificate
+at a time, and two sick ones can hold only three.
 """
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from winnow.farm.coordinator.health.setbacks import MOST_SICK_MACHINES
-from winnow.farm.messages import Failed, Outcome, Place, Replay, Replayed, Work
+from winnow.farm.messages import Outcome, Place, Replay, Replayed, Work
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.outcome import Reason
 
@@ -26,7 +27,7 @@ TIMES_THE_SLOWEST = 3
 LEAST_TO_COMPARE = 3
 # With fewer to compare, one of them must be a hit, since a hit may take far longer than a miss.
 TIMES_THE_SLOWEST_OF_FEW = 10
-MOST_COUNTED, MOST_OF_ONE_TRACE = 3, 4
+MOST_OF_ONE_TRACE = 3
 
 
 class _Judged(NamedTuple):
@@ -40,6 +41,15 @@ class _Judged(NamedTuple):
 def _size_of(kept: Subsequence) -> tuple[int, float, float]:
     switches = math.inf if kept.switches is None else len(kept.switches)
     return len(kept.inputs), switches, sum(gap.seconds for gap in kept.gaps)
+
+
+def holding_enough(running: Sequence[Place], stopped: Sequence[Place]) -> frozenset[str]:
+    """The machines that should get no further replay of a certificate until theirs have ended.
+    It is told where that certificate's replays are running, and where any were stragglers.
+    """
+    voices = [each.voice for each in (*running, *stopped)]
+    has_one_had_two = len(set(voices)) < len(voices)
+    return frozenset(each.voice for each in running if has_one_had_two)
 
 
 class Stragglers:
@@ -80,8 +90,6 @@ class Stragglers:
         self.places.add(place)
         self._stopped[kept] += 1
         why = f"it was stopped after {ran_s:.0f} s, since others took {slowest_s:.1f} s at most"
-        if self._stopped[kept] > MOST_COUNTED:
-            return Failed(why, "worker")
         stand_in = Attempt(
             "inconclusive", kept.identity(), reason=why, has_run=False, cause=Reason.OVERDUE
         )

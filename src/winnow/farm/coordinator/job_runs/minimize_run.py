@@ -17,12 +17,14 @@ state from those entries, in the same way after a takeover as the first time.
 import logging
 import math
 from collections import deque
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.health.stragglers import holding_enough
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.coordinator.job_runs.surveys import Account, Surveys
 from winnow.farm.jobs import HELD_UP, WAITS_FOR, Job
@@ -169,12 +171,21 @@ class MinimizeRun(LoggedRun):
         standing = self._search.ledger.standings.get(ask.subsequence) if ask.in_batch else None
         if standing is None:
             return frozenset()
-        numbers = [*standing.running, *(each.number for each in standing.batch)]
-        return self._audits.barred_from_batch(
-            self._makers[number]
-            for number in numbers
-            if number in self._in_batches and number in self._makers
-        )
+
+        def makers_of(numbers: Iterable[int]) -> list[Place]:
+            return [
+                self._makers[it]
+                for it in self._in_batches.intersection(numbers)
+                if it in self._makers
+            ]
+
+        running = makers_of(standing.running)
+        judged = makers_of(it.number for it in standing.batch)
+        stopped = (it.number for it in standing.replaced if it.attempt.cause is Reason.OVERDUE)
+        barred = self._audits.barred_from_batch(running + judged)
+        wider = barred | holding_enough(running, makers_of(stopped))
+        unfit = self.health.benched | self._audits.shunned
+        return wider if self._census.has_others_than(wider | unfit) else barred
 
     def _due_surveys(self) -> int:
         if "trace" in self.absences:  # a survey tries the trace again, which uses up no attempt
