@@ -78,7 +78,8 @@ def test_verify_refuses_a_stored_result_whose_replays_lack_a_recorded_line(tmp_p
 
 def test_a_remark_is_known_though_its_id_happens_to_have_no_digit() -> None:
     recorded, seen = (crash(f"[{it}] a port has changed\nno route") for it in ("qhzk", "mb3r"))
-    remarks = CrashRemarks(recorded, (0,), lambda _: names_in(["[v7lp] a port has changed"]))
+    survived = names_in(["[v7lp] a port has changed"])
+    remarks = CrashRemarks(recorded, (0,), lambda _: survived, lambda: None)
     remarks.try_out(())
     assert same_violation(recorded, remarks.marked(seen))
 
@@ -105,3 +106,41 @@ def test_another_build_that_logs_one_more_line_still_has_the_crash(tmp_path: Pat
         for name, words in (("old", "no route"), ("new", "the table is empty\nno route"))
     )
     assert winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]
+
+
+def test_a_crash_comes_back_without_a_remark_that_is_never_made_again(tmp_path: Path) -> None:
+    code = """
+        def react(switch):
+            if switch == 3:
+                sys.exit("heard from a peer\\n" * ("TOY_FIRST" in os.environ) + "no route")
+    """
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 2, TOY_FIRST="1")
+    status, _, errors = winnow("minimize", trace, "-o", tmp_path / "result")
+    assert status == 0, errors
+    answer = winnow("verify", tmp_path / "result")[1]
+    assert answer["inputs"] == 1
+    assert 'The recorded line "heard from a peer" did not come back' in str(answer["claim"])
+
+
+def test_a_build_that_has_lost_the_complaint_has_another_crash(tmp_path: Path) -> None:
+    old = make_target(tmp_path / "old", COMPLAINS_AS_IT_DIES)
+    new = make_target(tmp_path / "new", COMPLAINS_AS_IT_DIES.replace("1 in down", "False"))
+    assert not winnow("replay", failure(tmp_path, old, 2), "--target", new)[1]["reproduced"]
+
+
+def test_a_line_must_come_back_again_once_any_crash_has_had_it() -> None:
+    recorded, seen = crash("no route\ngoodbye"), crash("goodbye")
+    remarks = CrashRemarks(recorded, (0,), lambda _: set(), lambda: seen)
+    while remarks.may_prove_lines_absent:
+        remarks.try_the_whole()
+    hits = [same_violation(recorded, remarks.marked(it)) for it in (seen, recorded, seen)]
+    assert hits == [True, True, False]
+
+
+def test_crashes_after_earlier_inputs_prove_no_line_absent() -> None:
+    recorded = replace(crash("no route\ngoodbye"), since_input=1, after_input=1)
+    seen = replace(crash("goodbye"), since_input=0, after_input=0)
+    remarks = CrashRemarks(recorded, (0, 1), lambda _: set(), lambda: seen)
+    while remarks.may_prove_lines_absent:
+        remarks.try_the_whole()
+    assert not same_violation(recorded, remarks.marked(seen))

@@ -110,7 +110,13 @@ class CrashNoise:
             remarks.try_out(each)
             if may_hit(remarks.marked(seen)):
                 return True
-        return False
+        while (
+            remarks.may_prove_lines_absent
+            and same_violation(recorded, remarks.with_absent_lines(remarks.marked(seen)))
+            and self.may_repeat()
+        ):
+            remarks.try_the_whole()
+        return may_hit(remarks.marked(seen))
 
     def _supposed_for(self, seen: Violation) -> Templates:
         """The noise that would make this the recorded crash, unless that has been ruled out."""

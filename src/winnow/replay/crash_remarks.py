@@ -6,6 +6,10 @@
 
 The first two rows read alike in both columns. The third shows that the left replay has the recorded
 crash. Nothing shows that of the right one, which therefore stays a miss.
+
+A remark may also be so rare that no run makes it again. So a line is *absent*, and need not come
+back, if the whole trace crashes time after time as it did in the recording, but for that line. A
+rare complaint beside a sure crash would read alike, so a verdict names the absent lines.
 """
 
 import re
@@ -14,11 +18,14 @@ from collections.abc import Callable, Iterator
 
 from winnow.replay.attempt import Subsequence
 from winnow.trace.crash_names import with_remarks
-from winnow.trace.crashes import digest_of, masked, unshared_lines
+from winnow.trace.crashes import digest_of, masked, possible_remarks, unshared_lines
+from winnow.trace.sameness import is_same_burst, same_violation
 from winnow.trace.violation import LastWords, Violation
 
 _MOST_TRIES = 3  # of the same inputs, since a remark may come only by chance
 _LEAST_WORDS_BESIDE_AN_ID = 3
+# Of the replays of the whole trace that show a line to be absent.
+_LEAST_CRASHES, _MOST_MISSES = 8, 1
 
 # Makes a run, and names each line that the controller said, or none unless it lived on.
 LiveThrough = Callable[[Subsequence], set[str]]
@@ -28,7 +35,11 @@ class CrashRemarks:
     """Remembers the remarks of one trace's controller, so that few such runs are needed."""
 
     def __init__(
-        self, recorded: Violation, inputs: tuple[int, ...], live_through: LiveThrough
+        self,
+        recorded: Violation,
+        inputs: tuple[int, ...],
+        live_through: LiveThrough,
+        replay_whole: Callable[[], Violation | None],
     ) -> None:
         self._recorded, self._inputs, self._live_through = recorded, inputs, live_through
         words = recorded.witnesses[0].last_words or LastWords("")
@@ -38,16 +49,40 @@ class CrashRemarks:
         self._survived = {line for line in words.new_lines if digest_of(line) in self._known}
         self.is_another_build = False  # which may log more than the recorded one did
         self._tries = Counter({inputs: _MOST_TRIES})
+        self._replay_whole = replay_whole
+        self._never_said_again = possible_remarks(words)
+        self._whole_crashes = self._whole_misses = 0
 
     def marked(self, seen: Violation, at_best: bool = False) -> Violation:
         """Notes the known remarks in a crash. `at_best`, all that it does not share are such."""
-        if self.is_another_build and (words := seen.witnesses[0].last_words):
+        words = seen.witnesses[0].last_words or LastWords("")
+        said = f"{words.said} {(words.folded or words).said}".split()
+        self._never_said_again = {it for it in self._never_said_again if digest_of(it) not in said}
+        if self.is_another_build:
             lines = (*words.new_lines, *(words.folded or words).new_lines)
             seen = with_remarks(seen, map(digest_of, lines))
         plain = with_remarks(seen, self._known).witnesses[0]
         unshared = unshared_lines(self._recorded.witnesses[0], plain)
         remarks = (line for line in unshared if at_best or self._is_survived(line))
-        return with_remarks(seen, self._known.union(map(digest_of, remarks)))
+        seen = with_remarks(seen, self._known.union(map(digest_of, remarks)))
+        return self.with_absent_lines(seen) if self._whole_crashes == _LEAST_CRASHES else seen
+
+    def with_absent_lines(self, seen: Violation) -> Violation:
+        unshared = unshared_lines(self._recorded.witnesses[0], seen.witnesses[0])
+        return with_remarks(seen, absent=self._never_said_again.intersection(unshared))
+
+    @property
+    def may_prove_lines_absent(self) -> bool:
+        """Another build cannot, since it may lack a complaint because that bug is fixed."""
+        is_open = self._whole_crashes < _LEAST_CRASHES and self._whole_misses <= _MOST_MISSES
+        return is_open and not self.is_another_build
+
+    def try_the_whole(self) -> None:
+        seen = (crash := self._replay_whole()) and self.with_absent_lines(self.marked(crash))
+        if seen and is_same_burst(self._recorded, seen) and same_violation(self._recorded, seen):
+            self._whole_crashes += 1
+        else:
+            self._whole_misses += 1
 
     def _is_survived(self, line: str) -> bool:
         """An id is masked only if it happens to have a digit, so any one word may be a mask."""

@@ -44,6 +44,7 @@ from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
+from winnow.trace.violation import Violation
 
 
 def enough_marker(log: Path) -> Path:
@@ -116,7 +117,8 @@ class Replayer:
         self.planner = Planner(trace, self.study)
         violation, remarks = trace.summary.violation, None
         if violation and violation.invariant == "crash":
-            remarks = CrashRemarks(violation, self.planner.numbers, self._lived_through)
+            numbers = self.planner.numbers
+            remarks = CrashRemarks(violation, numbers, self._lived_through, self._end_of_the_whole)
             remarks.is_another_build = self._target != recorded
         self.noise = CrashNoise(violation, [it.content for it in recorded.files], remarks)
 
@@ -170,6 +172,9 @@ class Replayer:
         survived: set[str] = set()
         self._attempt(subsequence, None, False, False, survived=survived)
         return survived
+
+    def _end_of_the_whole(self) -> Violation | None:
+        return self._attempt(None, None, False, False).violation
 
     def _attempt(
         self,

@@ -64,7 +64,7 @@ def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:
 
 def noise_in_words(recorded: Witness, seen: Witness) -> str:
     """Tells the user which recorded words a replay's crash lacks, if it was taken for the recorded
-    one only because those words seem to be random. Otherwise it gives "".
+    one only because those words seem to be random, or a chance remark. Otherwise it gives "".
     """
     then, now = _words_of(recorded), _words_of(seen)
     for template in now.noise[:_MOST_TEMPLATES]:
@@ -73,6 +73,11 @@ def noise_in_words(recorded: Witness, seen: Witness) -> str:
                 f'The recorded words "{line}" did not come back. Replays said "{template}", with '
                 "new words each time. If the recorded words are not random, this is another bug."
             )
+    if now.absent:
+        return (
+            f'The recorded line "{now.absent[0]}" did not come back, though the whole trace kept '
+            "crashing. If the controller died of what that line says, this is another bug."
+        )
     return ""
 
 
@@ -111,13 +116,19 @@ def with_noise(witness: Witness, templates: Iterable[str]) -> Witness:
     return replace(witness, place=place, last_words=replace(words, noise=noise))
 
 
-def with_remarks(violation: Violation, digests: Iterable[str] = ()) -> Violation:
-    """Notes in a crash which lines, by their hashes, the controller is known to live through."""
+def with_remarks(
+    violation: Violation, digests: Iterable[str] = (), absent: Iterable[str] = ()
+) -> Violation:
+    """Notes in a crash which lines, by their hashes, the controller is known to live through, and
+    which recorded ones need not come back since they are `absent` from every replay.
+    """
     first, *others = violation.witnesses
     if violation.invariant != "crash" or not first.last_words:
         return violation
     noted = (first.last_words.remarks or "").split()
-    words = replace(first.last_words, remarks=" ".join(sorted({*noted, *digests})))
+    absent = tuple(sorted({*first.last_words.absent, *absent}))
+    remarks = " ".join(sorted({*noted, *digests, *map(digest_of, absent)}))
+    words = replace(first.last_words, remarks=remarks, absent=absent)
     return replace(violation, witnesses=(replace(first, last_words=words), *others))
 
 

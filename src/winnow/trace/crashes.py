@@ -432,6 +432,17 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
     return lacking + added
 
 
+def possible_remarks(words: LastWords) -> set[str]:
+    """A crash's new lines, but for errors, and for the last one if nothing else names the crash."""
+    return {
+        line
+        for reading in (words, _folded(words))
+        for line in reading.new_lines
+        if not (_FATAL.search(line) or _ERROR.search(line))
+        if digest_of(line) != _plain_complaint(reading)
+    }
+
+
 def _unlike_chatter(lines: list[str], own: Words, other: Words) -> list[str]:
     """Leaves out the lines before the last that the other crash has too, but for one word."""
 

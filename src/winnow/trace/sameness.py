@@ -137,7 +137,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         # Which switches are left without a master can differ between runs, so any will do, unless
         # the recording's inputs were aimed at that very switch.
         is_chosen = one.place in recorded.suspects or other.place in seen.suspects
-        is_alike = not is_chosen and _is_same_burst(recorded, seen)
+        is_alike = not is_chosen and is_same_burst(recorded, seen)
         return _Likeness.SAME_HOSTS if is_alike else _Likeness.NONE
     if one.kind in _DEAD or not one.path:
         return _Likeness.NONE
@@ -149,7 +149,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         return _Likeness.SAME_HOSTS
     is_on_a_path = recorded.invariant != "isolation" and one.kind == other.kind
     return (
-        _Likeness.SAME_BURST if is_on_a_path and _is_same_burst(recorded, seen) else _Likeness.NONE
+        _Likeness.SAME_BURST if is_on_a_path and is_same_burst(recorded, seen) else _Likeness.NONE
     )
 
 
@@ -220,7 +220,7 @@ def _hosts_hurt(witness: Witness) -> set[str]:
     return set(witness.addressees or witness.hosts[1:2])
 
 
-def _is_same_burst(recorded: Violation, seen: Violation) -> bool:
+def is_same_burst(recorded: Violation, seen: Violation) -> bool:
     if recorded.since_input is None or seen.after_input is None:
         return recorded.after_input == seen.after_input
     return seen.after_input >= recorded.since_input

@@ -42,6 +42,7 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     noise: tuple[str, ...] = ()  # its lines with a star for each word that is known to be random
     # A hash of each line that the controller is known to live through. An earlier version has None.
     remarks: str | None = None
+    absent: tuple[str, ...] = ()  # the recorded lines among those that merely never came back
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

@@ -144,11 +144,6 @@ def test_a_chance_remark_before_a_mildly_worded_last_line_need_not_come_back() -
     assert is_same_but_for_remarks(crash(f"heard from a peer\n{complaint}"), crash(complaint))
 
 
-@pytest.mark.xfail(reason="it reads like a complaint", raises=AssertionError, strict=True)
-def test_a_crash_comes_back_without_a_remark_that_is_never_made_again() -> None:
-    assert are_one(crash("heard from a peer\nno route"), crash("no route"))
-
-
 def test_a_crash_that_lacks_the_first_of_two_complaints_is_another() -> None:
     assert not are_one(crash("no route\nthe daemon has failed"), crash("the daemon has failed"))
 
