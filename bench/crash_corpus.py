@@ -62,6 +62,7 @@ CASES = {
     "chance chatter after a stack": Case(
         True, f"{STACK}stopping arp", STACK, (f"{STACK}stopping arp", STACK)
     ),
+    "an error of the shutdown": Case(True, f"{STACK}ERROR cancelled\nbye", f"{STACK}bye"),
     "chatter in the replay alone": Case(True, STACK, f"{STACK}stopping arp"),
     "another complaint": Case(False, "no route\nbye", "no lease\nbye"),
     "another complaint in every replay": _only_recorded(False, "no route\nbye", "no lease\nbye"),

@@ -6,10 +6,11 @@ from bench.crash_corpus import CASES, by_winnow
 
 OPEN = {
     "a complaint after a caught stack": "it reads like steady chatter after a stack",
+    "an error after a caught stack": "it reads like an error of the shutdown",
     "an input during the shutdown": "it reads like a line from before the last inputs",
     "complaints marked INFO": "they read like the last inputs' own INFO lines",
     "a complaint that never comes again": "its bytes are those of a remark that never does",
-    "an error that never comes again": "it is taken for the complaint",
+    "an error, and a farewell in every replay": "a chance remark may be an error too",
 }
 
 

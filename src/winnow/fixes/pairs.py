@@ -13,7 +13,7 @@ from winnow.fixes import evidence
 from winnow.fixes.counts import count
 from winnow.fixes.reports import Source
 from winnow.replay.attempt import Attempt
-from winnow.trace.sameness import has_only_other_causes
+from winnow.trace.sameness import has_only_other_causes, may_be_same_crash
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
 
@@ -116,10 +116,15 @@ class PairedReplays:
         """
         old = self.of_old
         suspects = filter(self._is_suspect, self.of_new)
-        troubles = [each for each in suspects if not evidence.is_known(each, old)]
+        troubles = [each for each in suspects if not self._is_excused(each, old)]
         # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.
         is_chance = not self.is_measured and len(troubles) == 1 and not troubles[0].violation
         return [] if is_chance else troubles
+
+    def _is_excused(self, trouble: Attempt, old: list[Attempt]) -> bool:
+        """The old build, too, may have had the bug's own crash without some chance remark."""
+        may_be_the_bug = trouble.violation and may_be_same_crash(self.violation, trouble.violation)
+        return evidence.is_known(trouble, old) and not may_be_the_bug
 
     def _is_suspect(self, attempt: Attempt) -> bool:
         seen = attempt.violation

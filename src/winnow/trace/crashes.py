@@ -425,7 +425,7 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
     if _has_fresh_stack(old) and _has_fresh_stack(new):
         # What follows a stack is mostly the chatter of a shutdown, which no run can live through.
         lacking, added = _unlike_chatter(lacking, old, new), _unlike_chatter(added, new, old)
-        return lacking + added if lacking and added else [*filter(_ERROR.search, lacking)]
+        return lacking + added if lacking and added else []
     for old, new in others:
         if news(new, old):
             lacking += news(old, new)
@@ -433,12 +433,11 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
 
 
 def possible_remarks(words: LastWords) -> set[str]:
-    """A crash's new lines, but for errors, and for the last one if nothing else names the crash."""
+    """A crash's new lines, but for the last one if nothing else names the crash."""
     return {
         line
         for reading in (words, _folded(words))
         for line in reading.new_lines
-        if not (_FATAL.search(line) or _ERROR.search(line))
         if digest_of(line) != _plain_complaint(reading)
     }
 
