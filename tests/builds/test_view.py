@@ -15,8 +15,10 @@ from winnow.builds import bundles
 from winnow.builds.layers import Layer
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
+from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.stepping import SteppingReplayer
+from winnow.testbed.clock import skipping
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
@@ -403,6 +405,32 @@ def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
     code.write_text("new\n")
     attempt = Replayer(recorded, options=Options(real_time=real_time)).attempt()
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
+
+
+@pytest.mark.parametrize(
+    "is_recording_traced",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="no file is noted"
+            ),
+        ),
+    ],
+)
+def test_a_trace_does_not_pass_on_later_code_where_nothing_can_be_traced(
+    project: Path, is_recording_traced: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    target = _target(project, f"""[ "$(cat {project}/lib/word)" != old ] || export MODE=crash""")
+    options = Options(real_time=not is_recording_traced)
+    recorded = run(project.parent, target, LINK_DOWN, options=options)
+    monkeypatch.setattr(skipping, "TIMEKEEPER", project / "missing")
+    assert Replayer(recorded).attempt().outcome == "reproduced"
+    assert Replayer(recorded).attempt(Subsequence(())).outcome == "missed"
+    (project / "lib/word").write_text("new\n")
+    if Replayer(recorded).attempt().cause is not Reason.LATER_CODE:
+        pytest.fail("the later code went unnoticed")
 
 
 @pytest.mark.parametrize("move", ["mv $OWN/word taken", "mv $(mktemp -p /dev/shm) job; rm job"])

@@ -132,7 +132,8 @@ def _digest_of(kind: Path) -> str:
 
 def first_change(recorded: UnfrozenFiles, opened: Mapping[Path, bool], runs_folder: Path) -> str:
     """Names a file that a replay has met otherwise than the recording can have. `opened` has all
-    that the replay tried to open.
+    that the replay tried to open. It is empty if the replay could not be traced, which is then
+    taken to have read what the recording did.
 
     Another machine rightly lacks some files, or has its own builds of a runtime. So a missing file
     counts only if its repository is there, or if the replay looked for it and found none of that
@@ -140,6 +141,7 @@ def first_change(recorded: UnfrozenFiles, opened: Mapping[Path, bool], runs_fold
     that the recording never read, unless it and its neighbours are a mere copy of what was there.
     """
     then = {Path(os.fsdecode(name)): it for name, it in recorded.hashes.items()}
+    opened = opened or dict.fromkeys(filter(os.path.exists, then), False)
     now = _read_outside(opened, runs_folder)
     recorded_folders = {path.parent for path in then}
     repository_of, hash_of, digest_of = cache(_repository_of), cache(blob_id), cache(_digest_of)
