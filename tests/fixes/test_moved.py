@@ -192,3 +192,15 @@ def test_a_farm_need_not_store_the_controllers_files_once_for_each_neighbour(
 
     _checked(large, Weighing(1, old=(0, 0.3), new=(-1, -1)))
     assert sum(sent_bytes.values()) < 10 * len(large.data)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run looks like a true fix's")
+@pytest.mark.parametrize(
+    "site",
+    [Timed(1, old=(0, 0.03), new=(1.5, 1.53)), Timed(-1, old=(0, math.inf), new=(86400, math.inf))],
+    ids=["a race that opens after a second and a half", "a timer of a day"],
+)
+def test_a_bug_that_has_moved_beyond_what_is_tried_is_not_fixed(
+    flap: FailingTrace, site: Timed
+) -> None:
+    assert _checked(flap, site).verdict != "fixed"

@@ -104,7 +104,7 @@ time.sleep(0.5 if replica == 1 else 0.8)
 
 
 @pytest.mark.xfail(
-    raises=AssertionError,
+    raises=pytest.fail.Exception,
     strict=True,
     reason="asleep, it looks like one that waits for a rival's vote",
 )
@@ -114,7 +114,9 @@ listener = socket.create_server(("127.0.0.1", port))
 time.sleep(10 if replica == 2 else 0.4)
 """)
     for _ in range(TRIES_TO_RULE_OUT_LUCK):
-        assert elected(run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]})) == [2]
+        (winner,) = elected(run(tmp_path, target, SETTLE | {"order": [winning(2, since=1)]}))
+        if winner != 2:
+            pytest.fail(f"replica {winner} has won")
 
 
 def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:
@@ -149,7 +151,7 @@ def with_timeouts(seconds: str) -> Target:
 
 
 _NO_QUICK_ONE = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="nothing shows how short a timeout can be"
+    raises=pytest.fail.Exception, strict=True, reason="nothing shows how short a timeout can be"
 )
 
 
@@ -166,7 +168,9 @@ def test_even_a_slow_one_if_a_rival_now_draws_the_shortest_timeout(
         recorded = run(tmp_path, slow, *failover(), *failover(), *failover())
         replayer = Replayer(recorded, hasty)
         replayer.attempt(Subsequence(replayer.planner.numbers), tmp_path / "log")
-        assert elected(read_trace(tmp_path / "log")) == elected(recorded) == [0, 1, 0, 1]
+        assert elected(recorded) == [0, 1, 0, 1]
+        if (winners := elected(read_trace(tmp_path / "log"))) != elected(recorded):
+            pytest.fail(f"the replay's winners are {winners}")
 
 
 def test_an_outage_that_brought_no_election_brings_none_in_a_replay(tmp_path: Path) -> None:

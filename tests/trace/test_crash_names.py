@@ -296,3 +296,20 @@ def test_the_runs_that_prove_a_word_random_count_towards_the_budget(tmp_path: Pa
 @pytest.mark.xfail(reason="the bytes are those of one bug", raises=AssertionError, strict=True)
 def test_a_fixed_word_that_never_comes_back_is_not_taken_for_a_random_one() -> None:
     assert outcomes("cannot open config", worded("cannot open WORD", *NAMES)) == ["missed"]
+
+
+@pytest.mark.xfail(
+    reason="the bytes are those of one bug", raises=pytest.fail.Exception, strict=True
+)
+def test_a_fixed_word_of_a_forbidden_line_is_not_taken_for_a_random_one(tmp_path: Path) -> None:
+    code = """
+    import random, string
+    def react(switch):
+        name = "".join(random.choices(string.ascii_lowercase, k=9))
+        if switch == 1:
+            print("BAD cannot open", os.environ.get("TOY_FILE", name), file=sys.stderr)
+    """
+    settings = make_target(tmp_path / "toy", code) / "target.toml"
+    settings.write_text(f'{settings.read_text()}never = ["BAD"]\n')
+    if winnow("replay", failure(tmp_path, settings, 1, TOY_FILE="addresses"))[1]["reproduced"]:
+        pytest.fail("another bug's line was taken for the recorded one")
