@@ -44,6 +44,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
+- [Comparing crashes, by one corpus](comparing-crashes.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
 - [Stronger faults](stronger-faults.md)
 - [A first try on Redis](a-first-try-on-redis.md)
@@ -223,6 +224,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A replay left out the time before the first input](bugs/a-replay-dropped-the-first-wait.md)
 - [A replay that never said the recorded complaint was a hit](bugs/a-replay-lacked-the-recorded-complaint.md)
 - [A crash's complaint was known by how it sounded](bugs/a-complaint-was-known-by-its-sound.md)
+- [A remark that never came again cost a sure crash its result](bugs/a-remark-that-never-came-again-cost-the-result.md)
+- [An error of the shutdown split one crash in two, and a build that still had it was called fixed](bugs/an-error-of-the-shutdown-split-a-crash.md)
+- [A fourth hung replay did not count against its certificate](bugs/a-fourth-hung-replay-was-not-counted.md)
+- [A trace passed on later code where `ptrace` is denied](bugs/later-code-passed-where-nothing-is-traced.md)
+- [An unchanged image is a new build after the upgrade from 8c64a323](bugs/an-image-is-a-new-build-after-the-upgrade.md)
 - [A crash's name left out the words that told it from another](bugs/a-crashs-name-left-its-words-out.md)
 - [Another harm counted if the same news had been missed](bugs/another-harm-counted-after-the-same-news.md)
 - [A needless input of a flaky bug was called needed](bugs/a-flaky-bugs-input-was-called-needed-too-soon.md)

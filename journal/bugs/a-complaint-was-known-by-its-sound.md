@@ -22,4 +22,6 @@ An independent attempt to break the fix found three more cases, which are mended
 
 **Measured.** A toy with four styles of log, and a warning at 3% of its events, was fuzzed on seeds 93000 to 93007. All 8 crashes were certified with as few inputs as before the fix, in 330 replays before it and 369 after it. All 16 of seeds 93100 to 93115 were certified too. Before the later mends, and with that warning at 12% of its events, all of 19 were certified, in 25 to 251 replays each, and 113 of 114 later replays hit. The tests of Faucet's and OVN's real crashes still pass.
 
+**Since then.** [A corpus](../comparing-crashes.md) has overturned two of these choices: on errors after a stack, and on lines that the whole trace lacks.
+
 **Test.** `tests/replay/test_crash_remarks.py`, and three tests of `test_telling_apart.py` that were expected to fail. The tests of harmless lines now supply the evidence, and four with a random word have moved to `test_noise_that_looks_like_a_complaint_makes_no_other_crash`.

@@ -18,4 +18,6 @@ The first form of that fix forgot a machine after five minutes, and then stopped
 
 A shortage of CPU looks much the same from outside. On four workers whose cores were taken by other work, three searches together made about one replay in 2 s, while a worker was told to rest for up to 113 s. The earlier standstill of 20 s came with much unexplained use of CPU, so it may have been such a rest.
 
+**Since then.** [Every stopped replay counts again](a-fourth-hung-replay-was-not-counted.md).
+
 **Test.** `tests/farm/simulation/test_stuck_tasks.py`.

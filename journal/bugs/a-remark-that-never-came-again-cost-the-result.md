@@ -1,0 +1,15 @@
+# A remark that never came again cost a sure crash its result
+
+**How it showed.** A recording ended with "heard from a peer" and "no route". Every replay died of "no route" alone, and `winnow minimize` gave no result. 8c64a323 had certified it.
+
+**Found by.** An independent attempt to break [an earlier fix](a-complaint-was-known-by-its-sound.md).
+
+**Cause.** A line was excused only by a run that said it and lived. No run said this one.
+
+**Fix.** A recorded line is also excused once 8 replays of the whole trace, of 9 at most, have crashed after the same inputs and alike but for that line. That is never so for the plain line that ends a log, nor on another build, where the complaint's bug may have been fixed. It ends as soon as a crash on that worker has the line. The verdict names the line.
+
+**Measured.** A toy whose remark came in no replay, or in 1% of them, was certified with one input in 8 of 8 searches, in 29 to 31 replays. Another's complaint came before its farewell in 10% or 30% of replays. None of those 8 searches certified the farewell alone, though chance can do so.
+
+**Cost.** Each worker replays the whole trace 8 times for such a crash, and on a farm those must fit in one replay's time limit. A complaint that never comes again is taken for a remark, if the same inputs always bring another crash that logs nothing of its own. So it was at 8c64a323, and [the runs are the same](../comparing-crashes.md).
+
+**Test.** `test_a_crash_comes_back_without_a_remark_that_is_never_made_again` and the three after it, and `tests/replay/test_crash_corpus.py`.
