@@ -6,7 +6,7 @@
 
 **Cause.** For the sake of outages, those routes went by a list of tokens of any age, whether or not there was an outage.
 
-**Fix.** An old list serves only while so many voters answer that they are out of service that the rest can make no quorum. Nothing can be revoked then. Stores that are silent prove nothing.
+**Fix.** An old list serves only while so many voters answer that they are out of service that the rest can make no quorum. Nothing can be revoked then. Stores that are silent prove nothing. An independent attempt to break the fix found that it hid the state once the stores had gone back in time, so that counts as an outage too (`test_stores_that_went_back_in_time_are_an_outage_and_silent_ones_are_not`).
 
 **Cost.** With four or more of six stores gone, those routes answer 503, which names the absent stores. So they may for some seconds of an election. `winnow stores` works as before.
 

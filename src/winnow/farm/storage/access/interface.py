@@ -176,7 +176,7 @@ class StoreHealth(Struct, frozen=True):
 class Health(Struct, frozen=True):
     refusal: str | None  # why new campaigns and traces must be refused, if they must
     stores: tuple[StoreHealth, ...] = ()
-    # The stores themselves say that nothing can be written. Their silence would not prove that.
+    # The stores say that they have no quorum, or have gone back in time. Silence proves neither.
     is_ledger_stopped: bool = False
 
 

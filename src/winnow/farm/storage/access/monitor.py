@@ -146,7 +146,8 @@ class StoreMonitor:
         access = self._caller.access
         out_of_service = {name for name, report in reports.items() if not report.is_serving}
         may_serve = [voter for voter in access.voters if voter.name not in out_of_service]
-        return Health(refusal, stores, is_ledger_stopped=len(may_serve) < access.quorum)
+        is_stopped = len(may_serve) < access.quorum or self._floor[1] == _OUT_OF_REACH
+        return Health(refusal, stores, is_ledger_stopped=is_stopped)
 
     def _detail_of(self, report: Report) -> str:
         return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
