@@ -10,7 +10,7 @@ until the project names its controller's target file:
     tests/failover.topology.json           that scenario's own network, if it needs one
 
 pytest loads this in every project beside which Winnow is installed, so it imports nothing of
-Winnow's until a test runs.
+Winnow's until it meets such a file.
 """
 
 import re
@@ -51,9 +51,13 @@ def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Col
     is_ours = file_path.name.endswith((".trace", _SCENARIO))
     # Not every .jsonl in a project is a scenario, but one that is asked for by name is.
     is_ours |= file_path.suffix == ".jsonl" and parent.session.isinitpath(file_path)
-    if is_ours and _target_path(parent.config):
-        return WinnowFile.from_parent(parent, path=file_path)
-    return None
+    if not (is_ours and _target_path(parent.config)):
+        return None
+    from winnow.minimize.local.work_folder import is_log_of_a_search
+
+    if is_log_of_a_search(file_path) and not parent.session.isinitpath(file_path):
+        return None
+    return WinnowFile.from_parent(parent, path=file_path)
 
 
 @pytest.hookimpl(hookwrapper=True)

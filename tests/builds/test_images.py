@@ -120,6 +120,21 @@ def test_both_forms_of_an_image_are_one_build(made: Path, tmp_path: Path) -> Non
     assert len(builds) == 1
 
 
+_HAS_MORE_IN_ITS_DIGEST = pytest.mark.xfail(
+    reason="its volumes now count", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "volumes", [{}, pytest.param({"/data": {}}, marks=_HAS_MORE_IN_ITS_DIGEST)]
+)
+def test_an_unchanged_image_is_the_build_that_it_was_at_8c64a323(
+    tmp_path: Path, volumes: dict[str, object]
+) -> None:
+    files = saved_image({"app": b"1"}, Cmd=["/app"], Volumes=volumes)
+    assert build_of(_target_with(tmp_path, files, 'name = "toy"')).digest.startswith("93cf8638eaa9")
+
+
 def test_layers_merge_as_in_a_container_and_write_nothing_outside(tmp_path: Path) -> None:
     files = saved_image(
         {"a/old": b"1", "b/gone": b"2", "b/twin": "= b/gone", "out": f"-> {tmp_path}", "c": b"3"},

@@ -1,6 +1,9 @@
 """A verdict is about the build that ran, and no new violation of that build passes."""
 
 import json
+import subprocess
+import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,7 @@ from winnow.fixes.bisecting import bisect
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build
 from winnow.fixes.replaying import FailingTrace, LocalReplays
+from winnow.minimize.local.work_folder import WorkFolder
 from winnow.trace import standalone
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target_file import load_target
@@ -97,6 +101,19 @@ def test_regress_finds_a_standalone_result_under_any_name(tmp_path: Path) -> Non
     bugs.mkdir()
     (bugs / "bug-17").write_bytes(standalone.MAGIC + len(data).to_bytes(8) + data)
     assert as_json("regress", bad, bugs, status=1)["back"] == 1
+
+
+def test_the_logs_in_a_searchs_work_folder_are_not_taken_for_results(tmp_path: Path) -> None:
+    bad, bugs = build(tmp_path / "bad", "crash()"), tmp_path / "bugs"
+    data = record(bad, DOWN).read_bytes()
+    (bugs / "search-logs").mkdir(parents=True)
+    with closing(WorkFolder(bugs / "result.trace.work", "run")) as work:
+        for path in (bugs / "search-logs" / "attempt-1.trace", work.log_path(1)):
+            path.write_bytes(data)
+    assert as_json("regress", bad, bugs, status=1)["back"] == 1
+    command = [sys.executable, "-m", "pytest", "--collect-only", "-q", f"--winnow-target={bad}"]
+    listed = subprocess.run(command, cwd=bugs, capture_output=True, text=True, check=True).stdout
+    assert listed.count("::stays-fixed") == 1
 
 
 def test_a_replica_that_is_not_yet_upgraded_brings_no_blame_on_the_new_build(

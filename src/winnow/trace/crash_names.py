@@ -41,6 +41,8 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
         return is_same_crash(recorded, seen)
     if None not in (then.declared, now.declared) and (then.declared or now.declared):
         return (then.process, then.declared) == (now.process, now.declared)
+    if len({then.interrupted, now.interrupted} - {""}) > 1:
+        return False
     if is_same_crash(recorded, seen):
         return True
     rewording = {

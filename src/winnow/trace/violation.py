@@ -43,6 +43,7 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     # A hash of each line that the controller is known to live through. An earlier version has None.
     remarks: str | None = None
     absent: tuple[str, ...] = ()  # the recorded lines among those that merely never came back
+    interrupted: str = ""  # the function in which a fatal signal came, if a handler has printed it
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

@@ -289,3 +289,9 @@ def test_a_line_from_before_the_last_inputs_need_not_come_back() -> None:
 def test_an_error_after_a_caught_exception_must_come_back() -> None:
     logs = (python("f", f"OSError\n{it}goodbye") for it in ("ERROR no route\n", ""))
     assert not are_one(*map(crash, logs))
+
+
+@pytest.mark.xfail(reason="it looks like another lambda", raises=AssertionError, strict=True)
+def test_an_exception_in_a_lambda_that_javac_has_renumbered_is_the_same_crash() -> None:
+    log = "java.lang.NullPointerException\n\tat C.lambda$port${}(C.java:7)"
+    assert are_one(crash(log.format(0)), crash(log.format(1)))

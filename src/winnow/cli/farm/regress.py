@@ -101,13 +101,14 @@ def regress(
 
 def _traces_in(paths: list[Path]) -> dict[str, "TracesOfBug"]:
     from winnow.fixes.replaying import FailingTrace, TracesOfBug
+    from winnow.minimize.local.work_folder import is_log_of_a_search
     from winnow.trace.file import is_trace_file, read_trace_bytes
 
     files = []
     for path in paths:
         # A file that is only named like a trace, such as a Git LFS pointer, must cause an error.
         traces = (it for it in _files_in(path, set()) if it.suffix == ".trace" or is_trace_file(it))
-        within = list(traces) if path.is_dir() else [path]
+        within = [it for it in traces if not is_log_of_a_search(it)] if path.is_dir() else [path]
         if not within:
             raise BadInputError(f"{path}: it holds no trace (`winnow fetch BUG` gives a bug's)")
         files += within

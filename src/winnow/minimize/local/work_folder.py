@@ -20,14 +20,21 @@ _HEADING_START = b'{"trace":'
 _STARTED = re.compile(rb'^{"entry":"started","number":(\d+)', re.MULTILINE)
 # The name of a replay's log, of the draft that a killed replay has left, or of its `enough_marker`.
 _LOG_NAME = re.compile(r"\.?attempt-(\d+)\.trace(\.\d+\.partial|\.enough)?")
+_ENTRIES, _LOGS = "entries.jsonl", "search-logs"
+
+
+def is_log_of_a_search(path: Path) -> bool:
+    """Whether this file is a replay's log in a work folder, and so no result."""
+    is_named_so = path.parent.name == _LOGS and _LOG_NAME.fullmatch(path.name) is not None
+    return is_named_so and path.parent.with_name(_ENTRIES).is_file()
 
 
 class WorkFolder:
     def __init__(self, path: Path, run_id: str) -> None:
         """Opens and locks the folder. What a search of another trace left in it is thrown away."""
         self.path = path
-        self._entries_path = path / "entries.jsonl"
-        self._logs = path / "search-logs"
+        self._entries_path = path / _ENTRIES
+        self._logs = path / _LOGS
         try:
             path.mkdir(exist_ok=True)
             self._file = self._entries_path.open("a+b", buffering=0)

@@ -1,0 +1,13 @@
+# All segfaults were one crash, though their logs named different functions
+
+**Found by** an independent check of the core at 9623d6fa. 8c64a323 has it too.
+
+**How it showed.** A controller died in `reroute` after two inputs, and in `expire` after only the second. The search dropped the first input, and certified the crash in `expire`. That was so for Python's `faulthandler`, and for a handler in C that calls `backtrace`.
+
+**Cause.** For a signal other than an abort, only the log's last reports counted, and none of these stacks was read as one.
+
+**Fix.** A crash by a signal notes the function that was interrupted (`trace/signal_dumps.py`), and two crashes differ if both have noted one and those differ. It is a field of its own, so no stored name changes, and an older trace comes back as before. glog's form is read from its usual layout, and was not tried on a real program.
+
+**Cost, and what is left.** Damaged memory that crashes in another function each time now comes back less often, unless the target has a `crash_name`. Segfaults that log no names still count as one, and the list of bugs still gives two such crashes one entry.
+
+**Test.** `tests/trace/test_signal_dumps.py`.

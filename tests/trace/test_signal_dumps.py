@@ -1,0 +1,79 @@
+"""Two deaths by one signal are two crashes if their handlers print different stacks."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from winnow.testbed.processes.crash import crash_violation
+from winnow.trace.sameness import same_violation
+from winnow.trace.violation import Violation
+
+PYTHON = """
+import ctypes, sys, threading, time
+def reroute(): ctypes.string_at(0)
+def expire(): ctypes.string_at(0)
+def later(step): step()
+if sys.argv[2:]: threading.Thread(target=lambda: time.sleep(9)).start(); later(reroute)
+globals()[sys.argv[1]]()
+"""
+C = """
+#include <execinfo.h>
+#include <signal.h>
+void dump(int s) {
+    void *a[20]; backtrace_symbols_fd(a, backtrace(a, 20), 2); signal(s, SIG_DFL); raise(s);
+}
+void reroute(void) { *(volatile int *)0 = 1; }
+void expire(void) { *(volatile int *)8 = 1; }
+void later(void) { reroute(); }
+int main(int count, char **words) {
+    signal(SIGSEGV, dump);
+    if (count > 2) later();
+    words[1][0] == 'r' ? reroute() : expire();
+}
+"""
+GLOG = """*** Aborted at 1225095260 (unix time) ***
+PC: @           0x412eb1 Table::{}(int)
+*** SIGSEGV (@0x0) received by PID 17711 (TID 0x7f893090a6f0) from PID 0; stack trace: ***
+    @     0x7f892fb417d0 (unknown)"""
+
+
+def segfault(log: str, stale_lines: int = 0) -> Violation:
+    return crash_violation(0, -11, log.splitlines(), stale_lines=stale_lines)
+
+
+@pytest.mark.parametrize("language", ["python", "c"])
+def test_a_segfault_is_known_by_the_function_that_its_handler_prints(
+    tmp_path: Path, language: str
+) -> None:
+    command = [sys.executable, "-X", "faulthandler", "-c", PYTHON]
+    if language == "c":
+        command = [str(tmp_path / "toy")]
+        compiler = ["gcc", "-rdynamic", "-xc", "-", "-o", *command]
+        subprocess.run(compiler, input=C, text=True, check=True)
+
+    def crash(*words: str) -> Violation:
+        done = subprocess.run([*command, *words], capture_output=True, cwd=tmp_path, check=False)
+        assert done.returncode == -11
+        return segfault(done.stderr.decode())
+
+    assert same_violation(crash("reroute"), crash("reroute", "from another caller"))
+    assert not same_violation(crash("reroute"), crash("expire"))
+
+
+def test_a_segfault_is_known_by_the_function_that_glog_prints() -> None:
+    reroute, expire = (GLOG.format(name) for name in ("Reroute", "Expire"))
+    assert same_violation(segfault(reroute), segfault(reroute.replace("412eb1", "55d0c3")))
+    assert not same_violation(segfault(reroute), segfault(expire))
+
+
+def test_a_segfault_whose_function_is_unknown_or_was_not_stored_still_comes_back() -> None:
+    seen = segfault(GLOG.format("Reroute"))
+    for function in ("(unknown)", "__strlen_avx2"):
+        assert same_violation(segfault(GLOG.replace("Table::{}(int)", function)), seen)
+    (witness,) = seen.witnesses
+    assert witness.last_words
+    stored = replace(witness, last_words=replace(witness.last_words, interrupted=""))
+    assert same_violation(replace(seen, witnesses=(stored,)), seen)
