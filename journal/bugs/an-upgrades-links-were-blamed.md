@@ -8,6 +8,8 @@
 
 **Fix.** If one input upgrades all processes, as with a single replica, the files themselves move. Otherwise Winnow does not know whose each file is, so a crash gets no verdict if the end of its log complains of a link. A replaced or removed link excuses a crash only if the file behind it has been opened since.
 
+**What failed.** An independent attempt to break that fix lost true crashes to "writeLoop" and "not a direct neighbour", so only whole words count.
+
 **Cost.** A replica that watches a replaced file only by `stat` is blamed again, as at 8c64a323. A sole replica that dies of the link at a moved folder's old absolute path gets no verdict.
 
 **Still open.** With several replicas, such a controller gets no verdict, and is blamed if it does not say why it died: `test_a_replica_that_dies_in_silence_of_one_of_winnows_links_is_not_blamed`.

@@ -12,4 +12,4 @@
 
 **Cost.** A threaded script gets no verdict if its top level catches a subclass of a library's error, and logs it by a method of its own. And an error of its own still passes under an unrelated handler that logs and goes on, which reads just like a handler for its base.
 
-**Test.** The last eight cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.
+**Test.** The last nine cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.

@@ -6,7 +6,9 @@
 
 **Cause.** [Each start in an image had been given its own IPC](an-images-host-names-led-nowhere.md), but the clock is a System V segment of the machine's. No test looked at an image's clock. And `clock-jump` asked only whether the run was traced, which it now is even after a program could not be given the clock.
 
-**Fix.** The IPC namespace is gone. If some program lacks the clock, as a 32-bit one does, `clock-jump` gives no verdict, and the fuzzer leaves it out if that is known after the start-up.
+**Fix.** The IPC namespace is gone. If a program of the start-up lacks the clock, as a 32-bit one does, `clock-jump` gives no verdict, and the fuzzer leaves it out.
+
+**What failed.** At first any later program counted too. An independent attempt to break that fix ran a short 32-bit tool at each port event, and `fuzz` stopped at a jump that it had drawn itself: `test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out`.
 
 **Cost.** Images share System V IPC and message queues with the computer, as at 8c64a323. To have both, the clock would have to be a file that every program can open, whatever its root and its user. There was no time to make and check that change for all programs.
 

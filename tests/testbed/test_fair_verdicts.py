@@ -413,6 +413,14 @@ def test_a_clock_jump_that_a_program_cannot_see_gives_no_verdict_and_is_not_draw
     assert fuzz(target, load_topology("ring:4"), 1, 300, tmp_path / "fuzzed").inputs
 
 
+def test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out(tmp_path: Path) -> None:
+    exits = 'void _start(void) { __asm__ volatile("int $0x80" : : "a"(1), "b"(0)); }'
+    program = compiled(tmp_path, "-m32", "-nostdlib", "-static", source=exits)
+    tool = {"do": "run", "replica": 0, "command": [str(program)]}
+    jump = {"do": "clock-jump", "replica": 0, "by": -600}
+    assert verdict_of(run(tmp_path, router(), tool, jump)) == "clean"
+
+
 def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:
     ours, lifeline = socket.socketpair()
     command = [sys.executable, "-IS", reaper.__file__, "sh", "-c", "sleep 60 & echo up; wait"]
@@ -536,6 +544,11 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
             "log = traceback.print_exc\n    try: json.loads('')\n    except ValueError: log()",
             "clean",
         ),
+        pytest.param(
+            "try: json.loads('')\n    except socket.herror: traceback.print_exc()",
+            "may have died",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a base"),
+        ),
     ],
     ids=[
         "dies",
@@ -553,6 +566,7 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         "catches by a named tuple",
         "catches a built-in error's namesake",
         "logs by a function of its own",
+        "dies of a library's error and would log another",
     ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(

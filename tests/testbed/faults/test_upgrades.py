@@ -247,8 +247,9 @@ def test_a_build_is_not_blamed_if_it_says_that_it_lacks_a_file_of_the_others(
     assert verdict_of(run(tmp_path, _sharing("Path('a').touch()", needs("ab")), *_MIXED)) == "crash"
 
 
-def test_a_crash_in_a_function_called_write_loop_is_no_complaint_of_a_link(tmp_path: Path) -> None:
-    assert verdict_of(run(tmp_path, _sharing("writeLoop()", "True"), UPGRADE)) == "crash"
+@pytest.mark.parametrize("dies", ["writeLoop()", "sys.exit('not a direct neighbour')"])
+def test_a_part_of_a_word_is_no_complaint_of_a_link(tmp_path: Path, dies: str) -> None:
+    assert verdict_of(run(tmp_path, _sharing(dies, "True"), UPGRADE)) == "crash"
 
 
 def test_a_file_that_an_upgraded_build_makes_gets_no_twin_in_its_folder(tmp_path: Path) -> None:

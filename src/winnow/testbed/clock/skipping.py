@@ -63,7 +63,7 @@ class SkippingClock:
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
         # Whether it has flushed lines or made a rename, as no untraced run could have.
         self.has_helped = self.has_untraced_commands = False
-        self._has_refused_abstract_call = False
+        self._has_refused_abstract_call = self._has_left_out_a_program = False
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
         self._listed = self._refused_name = b""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
@@ -231,9 +231,14 @@ class SkippingClock:
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
 
+    def note_started(self) -> None:
+        """Only the start-up's programs count, so that a run and its replays get the same answer."""
+        if self.obstacle and self.tracing:
+            self._has_left_out_a_program = self._ask(_HAS_LEFT_OUT_A_PROGRAM, 0, 0, 0, 0, 0)
+
     def reaches_all_programs(self) -> bool:
-        """Whether every program so far has been given this clock, as a 32-bit one cannot be."""
-        return bool(self.tracing) and not self._ask(_HAS_LEFT_OUT_A_PROGRAM, 0, 0, 0, 0, 0)
+        """Whether every program has been given this clock, as a 32-bit one cannot be."""
+        return bool(self.tracing) and not self._has_left_out_a_program
 
     def shift_time_of_day(self, owners: Iterable[Hashable], by_s: float | None) -> bool:
         """Makes the time of day of these processes jump, or with None sets it right again. Returns

@@ -20,7 +20,7 @@ from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code
 _OF_SCRIPTS = {".py", ".js", ".lua", ".rb", ".sh"}
 _COMPLAINT_OF_A_LINK = re.compile(
-    r"sym(?:bolic )?link|\b(?:ELOOP|ENOTDIR)\b|not a (?:dir|regular|socket)", re.I
+    r"sym(?:bolic )?link|\b(?:ELOOP|ENOTDIR)\b|not a (?:dir|directory|regular|socket)\b", re.I
 )
 _COMPLAINT_OF_A_LACK = re.compile(r"no ?such ?file|not ?found|not exist|\bENOENT\b", re.I)
 

@@ -97,6 +97,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     if not settled.violation:
         _require_alive(testbed)
     testbed.proxy.note_started(patience_s=limit_s)
+    testbed.clock.note_started()
     return settled
 
 
