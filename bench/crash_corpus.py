@@ -49,6 +49,12 @@ CASES = {
     "such a remark, and a miss": Case(
         True, "slow\nno route", "no route", (None, *["no route"] * SIGHTINGS)
     ),
+    "a remark that only some crashes make": Case(
+        True,
+        "no route\nslow\nbye",
+        "no route\nbye",
+        (*["no route\nbye"] * 7, "no route\nslow\nbye"),
+    ),
     "an error that never comes again": _only_recorded(True, "ERROR slow\nno route", "no route"),
     "a chance line before the last inputs": _only_recorded(
         True, f"slow\n{LAST_INPUTS}no route", "no route"

@@ -2,20 +2,20 @@
 
 **The problem.** Three rounds of rules for a crash's last lines each cured the case at hand, and broke one that an earlier round had cured. Nobody could see all the cases at once.
 
-**The corpus.** `bench/crash_corpus.py` has 33 kinds of log from the tests and this journal. Each says what the recording logs, what replays of the whole trace log, which lines the controller survives, and what a shorter replay logs. Formats, stacks of other languages and random words are left to their own tests.
+**The corpus.** `bench/crash_corpus.py` has 34 kinds of log from the tests and this journal. Each says what the recording logs, what replays of the whole trace log, which lines the controller survives, and what a shorter replay logs. Formats, stacks of other languages and random words are left to their own tests.
 
 | | False hits | False misses |
 |---|---|---|
 | 8c64a323 | 13 | 0 |
-| 9623d6fa | 3 | 7 |
+| 9623d6fa | 3 | 8 |
 | By experiment alone | 8 | 5 |
-| **Now** | 6 | 0 |
+| **Now** | 6 | 1 |
 
-The six are among the 13 of 8c64a323. Three of them were right at 9623d6fa.
+The six are among the 13 of 8c64a323. Three of them were right at 9623d6fa. The false miss, a remark that only some crashes make, was right at 8c64a323.
 
 **The simpler design lost.** It reads nothing into a log: a line belongs to the crash if each of 8 replays of the whole trace says it, and no run survives it. That cures the complaint after a caught stack, the input during the shutdown, and the complaint that is marked INFO. But it trusts the whole trace to have one crash, so it accepts any other complaint that those replays make. It also asks for each steady line of a shutdown. And every worker would replay the whole trace 8 times for every crash. It is kept as `by_experiment_alone`, and was never run on a real controller.
 
-**No design can have all 33 right,** since five of the six have a twin with the same runs. Only the meaning of the words differs.
+**No design can have all 34 right,** since five of the six have a twin with the same runs. Only the meaning of the words differs.
 
 | Still a false hit | Its twin, which must be a hit |
 |---|---|

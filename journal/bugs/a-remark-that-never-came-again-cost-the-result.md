@@ -12,4 +12,6 @@
 
 **Cost.** Each worker replays the whole trace 8 times for such a crash, and on a farm those must fit in one replay's time limit. A complaint that never comes again is taken for a remark, if the same inputs always bring another crash that logs nothing of its own. So it was at 8c64a323, and [the runs are the same](../comparing-crashes.md).
 
+**What is left.** An independent attempt to break the fix found two cases that 8c64a323 had right. A remark that one shutdown in ten makes still costs the result. Its runs are those of a rare bug's complaint, so to excuse it would certify the commoner bug in that one's place. And on another build the remark must still come back, so the check of a fix is inconclusive where the bug is still there. Replays of the recorded build could settle that, for which there was no time.
+
 **Test.** `test_a_crash_comes_back_without_a_remark_that_is_never_made_again` and the three after it, and `tests/replay/test_crash_corpus.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** 1d827d56 asked for every recorded error after a stack. The old build's crashes without that line were then another bug, which excused the new build's. A test then showed the same false "fixed" for a chance remark before a plain complaint.
 
-**Fix.** That rule is gone. And the check of a fix excuses no crash that differs from the recorded one only in lines that may be remarks. It is inconclusive.
+**Fix.** That rule is gone. And the check of a fix excuses no crash that has the recorded stack, or that logs nothing which the recorded one lacks. It is inconclusive.
 
-**Cost.** An error after a caught stack is again [taken for that stack alone](../comparing-crashes.md). A true fix is inconclusive if its runs meet another crash of the old build that has the same last line.
+The first form of that took all unshared lines for possible remarks. An independent attempt to break it kept a true fix from passing by a second crash with the same farewell, and still got a false "fixed" where the chance error was the log's last line. Both are mended.
+
+**Cost.** An error after a caught stack is again [taken for that stack alone](../comparing-crashes.md). A true fix is inconclusive if its runs meet another crash of the old build that has the same status and no words of its own.
 
 **Test.** `tests/fixes/test_last_lines.py`. `test_an_error_after_a_caught_exception_must_come_back` is now expected to fail.

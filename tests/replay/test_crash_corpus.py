@@ -5,6 +5,7 @@ import pytest
 from bench.crash_corpus import CASES, by_winnow
 
 OPEN = {
+    "a remark that only some crashes make": "it reads like a rare bug's complaint",
     "a complaint after a caught stack": "it reads like steady chatter after a stack",
     "an error after a caught stack": "it reads like an error of the shutdown",
     "an input during the shutdown": "it reads like a line from before the last inputs",

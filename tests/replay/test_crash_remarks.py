@@ -144,3 +144,13 @@ def test_crashes_after_earlier_inputs_prove_no_line_absent() -> None:
     while remarks.may_prove_lines_absent:
         remarks.try_the_whole()
     assert not same_violation(recorded, remarks.marked(seen))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a fix may have removed it")
+def test_another_build_has_the_crash_without_its_chance_remark(tmp_path: Path) -> None:
+    old, new = (
+        make_target(tmp_path / name, f"def react(switch): sys.exit({words!r})")
+        for name, words in (("old", "a peer is slow\nno route"), ("new", "no route"))
+    )
+    if not winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]:
+        pytest.fail("it was taken for another crash")

@@ -114,17 +114,16 @@ class PairedReplays:
         """Lists the replays in which the new build went wrong as the old one never did here, and
         in a way that may be the same bug in another guise.
         """
-        old = self.of_old
+        old = [each for each in self.of_old if not self._may_be_the_bug(each)]
         suspects = filter(self._is_suspect, self.of_new)
-        troubles = [each for each in suspects if not self._is_excused(each, old)]
+        troubles = [each for each in suspects if not evidence.is_known(each, old)]
         # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.
         is_chance = not self.is_measured and len(troubles) == 1 and not troubles[0].violation
         return [] if is_chance else troubles
 
-    def _is_excused(self, trouble: Attempt, old: list[Attempt]) -> bool:
+    def _may_be_the_bug(self, attempt: Attempt) -> bool:
         """The old build, too, may have had the bug's own crash without some chance remark."""
-        may_be_the_bug = trouble.violation and may_be_same_crash(self.violation, trouble.violation)
-        return evidence.is_known(trouble, old) and not may_be_the_bug
+        return bool(attempt.violation and may_be_same_crash(self.violation, attempt.violation))
 
     def _is_suspect(self, attempt: Attempt) -> bool:
         seen = attempt.violation

@@ -298,10 +298,10 @@ def _has_fresh_report(words: Words) -> bool:
     return bool(words.names) and not words.is_stale
 
 
-def _has_fresh_stack(words: Words) -> bool:
-    """A report with no stack is one of the new lines too."""
+def _fresh_stacks(words: Words) -> set[str]:
+    """The fresh reports that have a stack. One with none is among the new lines too."""
     reports = set(words.names.split("; ")).difference(words.new_lines)
-    return not words.is_stale and any(each.split()[-2:-1] == ["in"] for each in reports)
+    return {each for each in reports if each.split()[-2:-1] == ["in"] and not words.is_stale}
 
 
 def digest_of(name: str) -> str:
@@ -422,7 +422,7 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
     lacking, added = news(old, new), news(new, old)
     if then.remarks is None:  # an earlier version may have read less of the recording's log
         added = news(_folded(now), _folded(then))
-    if _has_fresh_stack(old) and _has_fresh_stack(new):
+    if _fresh_stacks(old) and _fresh_stacks(new):
         # What follows a stack is mostly the chatter of a shutdown, which no run can live through.
         lacking, added = _unlike_chatter(lacking, old, new), _unlike_chatter(added, new, old)
         return lacking + added if lacking and added else []
@@ -430,6 +430,16 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
         if news(new, old):
             lacking += news(old, new)
     return lacking + added
+
+
+def has_no_words_of_its_own(recorded: Witness, seen: Witness) -> bool:
+    """Whether a crash has the recorded stack, or else logs nothing that the recorded one lacks."""
+    then, now = _words_of(recorded), _words_of(seen)
+    if (then.process, then.declared or "") != (now.process, now.declared or ""):
+        return False
+    if not (then.said and now.said) or _fresh_stacks(then) != _fresh_stacks(now):
+        return False
+    return bool(_fresh_stacks(now)) or set(now.new_lines).isdisjoint(unshared_lines(recorded, seen))
 
 
 def possible_remarks(words: LastWords) -> set[str]:

@@ -27,9 +27,8 @@ from winnow.trace.crash_names import (
     differ_only_in_noise,
     is_one_crash,
     noise_in_words,
-    with_remarks,
 )
-from winnow.trace.crashes import digest_of, unshared_lines
+from winnow.trace.crashes import has_no_words_of_its_own
 from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -52,10 +51,9 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
 
 def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
     """Whether two crashes differ, but only in last lines that may be mere remarks."""
-    if same_violation(recorded, seen):
-        return False
-    unshared = unshared_lines(recorded.witnesses[0], seen.witnesses[0])
-    return same_violation(recorded, with_remarks(seen, map(digest_of, unshared)))
+    then, now = recorded.witnesses[0], seen.witnesses[0]
+    is_near = then.kind == now.kind and has_no_words_of_its_own(then, now)
+    return is_near and not same_violation(recorded, seen)
 
 
 def with_followed_first(recorded: Violation, seen: Violation) -> Violation:
