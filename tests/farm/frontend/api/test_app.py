@@ -21,7 +21,7 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.frontend.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.farm.storage.access.memory import Contents
 from tests.minimize.planted import Bug
-from winnow.farm.client import Client
+from winnow.farm.client import WRITE_TIMEOUT_S, Client
 from winnow.farm.config import Token
 from winnow.farm.frontend.api import intake
 from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest
@@ -255,6 +255,8 @@ def test_an_urgent_trace_is_checked_behind_few_of_the_searches_that_have_arrived
     burst = [_begin_upload(farm, len(TRACE), TRACE) for _ in range(100)]
     wait_until(lambda: len(under_way) >= 32, 30)
     assert http.post("/v1/traces?priority=urgent", content=ANOTHER).status_code == 200
+    # One that waited for longer than its client does would be sent again, and saved twice.
+    assert http.post("/v1/traces", content=TRACE, timeout=WRITE_TIMEOUT_S).status_code == 429
     assert len(under_way) == 32
     for upload in burst:
         upload.close()

@@ -19,6 +19,7 @@ WAIT_FOR_ROOM_S = 1.0
 # then find room, and wait behind few traces to be checked and saved.
 ROOM_FOR_SEARCHES_BYTES = ROOM_BYTES - 32 * 2**20
 SEARCHES_SAVED_AT_ONCE = 32  # others that have found room wait for their turn
+WAIT_FOR_A_TURN_S = 8.0  # well short of the time after which a client sends its trace again
 # An upload that stalls for this long, or is slower than this, is dropped to free its room.
 STALL_S = 10.0
 SLOWEST_BYTES_PER_S = 100_000
@@ -33,7 +34,7 @@ class Intake:
     def __init__(self) -> None:
         self._room = _Room(ROOM_BYTES)
         self._room_for_searches = _Room(ROOM_FOR_SEARCHES_BYTES)
-        self._turn_of_a_search = asyncio.Semaphore(SEARCHES_SAVED_AT_ONCE)
+        self._turns = asyncio.Semaphore(SEARCHES_SAVED_AT_ONCE)
 
     @asynccontextmanager
     async def body(
@@ -47,8 +48,26 @@ class Intake:
         its_part = self._room_for_searches.taken if is_an_ordinary_search else nullcontext
         async with its_part(size_bytes), self._room.taken(size_bytes):
             data = b"".join([piece async for piece in receive(request, size_bytes)])
-            async with self._turn_of_a_search if is_an_ordinary_search else nullcontext():
+            async with self._turn_of_a_search() if is_an_ordinary_search else nullcontext():
                 yield data
+
+    @asynccontextmanager
+    async def _turn_of_a_search(self) -> AsyncIterator[None]:
+        async with _pushed_back_after(WAIT_FOR_A_TURN_S):
+            await self._turns.acquire()
+        try:
+            yield
+        finally:
+            self._turns.release()
+
+
+@asynccontextmanager
+async def _pushed_back_after(seconds: float) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(seconds):
+            yield
+    except TimeoutError:
+        raise ApiError("busy", "more is arriving than can be saved; try again") from None
 
 
 class _Room:
@@ -60,15 +79,12 @@ class _Room:
     @asynccontextmanager
     async def taken(self, size_bytes: int) -> AsyncIterator[None]:
         size_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
-        try:
-            # Requests get room in order of arrival, or small ones would keep a large one out.
-            async with asyncio.timeout(WAIT_FOR_ROOM_S), self._in_line:
-                while self._free_bytes < size_bytes:
-                    self._was_freed.clear()
-                    await self._was_freed.wait()
-                self._free_bytes -= size_bytes
-        except TimeoutError:
-            raise ApiError("busy", "more is arriving than can be saved; try again") from None
+        # Requests get room in order of arrival, or small ones would keep a large one out.
+        async with _pushed_back_after(WAIT_FOR_ROOM_S), self._in_line:
+            while self._free_bytes < size_bytes:
+                self._was_freed.clear()
+                await self._was_freed.wait()
+            self._free_bytes -= size_bytes
         try:
             yield
         finally:
