@@ -730,7 +730,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A mute ignored how often its trigger needs an input](bugs/a-mute-ignored-how-often-an-input-came.md)
 - [With `--fail-on new`, the mute of a fixed bug hid a new one](bugs/a-fixed-bugs-mute-hid-a-new-bug.md)
 - [A trigger that was split off and muted left each later night unjudged](bugs/a-split-off-trigger-was-not-muted.md)
-- [The fix of a smaller look-alike closed the bug that had been filed and muted](bugs/a-look-alikes-fix-closed-a-filed-bug.md)
+- [The fix of a smaller look-alike closed the bug that had been filed and muted (open)](bugs/a-look-alikes-fix-closed-a-filed-bug.md)
 - [A repeated night failed by a bug that it had just found fixed](bugs/a-repeated-night-blamed-a-fixed-bug.md)
 - [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
 - [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)

@@ -10,6 +10,8 @@
 
 Packed failures that no result explains are now searched for as long as the night fuzzes, and not only as a sample.
 
-**Cost, and what is left.** A failure that was never searched stays muted if two results of this build explain it, and no sample disagrees. To leave every such night unjudged was rejected: [a night on Kestrel](../one-entry-for-each-bug.md#the-figures) searches 27 of 377 failures, so no mute of a common bug would ever let a night pass. How often a real bug must be muted again for a further trigger has not been measured.
+**Cost, and what is left.** A failure that was never searched stays muted if two results of this build explain it, and no sample disagrees. To leave every such night unjudged was rejected: [a night on Kestrel](../one-entry-for-each-bug.md#the-figures) searches 27 of 377 failures, so no mute of a common bug would ever let a night pass.
+
+No bug had to be muted again in nine short nights on Kestrel, each on a new build, with three workers on four busy cores. Five entries of four planted bugs were muted after their first nights, and got 27 more failures. Two of them got a second trigger, which the mute covered. Another 18 searches had not ended. Long nights and other controllers have not been measured.
 
 **Test.** `test_muting_a_bug_mutes_no_other_that_looks_just_like_it`, whose second case is still expected to fail, `test_only_a_user_can_widen_a_mute` and `test_packed_failures_that_nothing_explains_are_searched_beyond_their_sample`.

@@ -6,8 +6,10 @@
 
 **Cause.** A failure is unsorted while its job is open, and a night ended on time whatever was open.
 
-**Fix.** A night waits up to two minutes for searches whose violation is a muted bug's. After that, an open one that two results of muted bugs explain is muted like any duplicate. Another that looks like an earlier result leaves the night unjudged. The same command judges it anew.
+**Fix.** A night waits up to two minutes for searches whose violation is a muted bug's. After that, an open one that looks like an earlier result leaves the night unjudged. The same command judges it anew.
 
-**Cost.** Such a night can end 135 s later. A new bug that looks like a muted one, and has no result by then, gives exit status 3 where it gave 1, or is muted with its look-alikes until its sample ends.
+At first, an open sample that two muted results explain counted as muted. An independent attempt to break that stopped the workers during the search of a new bug, and the night passed. So that part was undone.
+
+**Cost.** Such a night can end 135 s later, and on busy cores it can still end unjudged. A new bug that looks like a muted one, and has no result by then, gives exit status 3 where it gave 1.
 
 **Test.** `test_a_muted_bugs_search_that_is_open_at_the_end_does_not_fail_the_night`.

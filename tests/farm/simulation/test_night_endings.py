@@ -53,7 +53,7 @@ def test_a_late_failure_of_a_muted_bug_never_fails_its_night(world: World) -> No
 
 
 @pytest.mark.parametrize(
-    ("results", "replay_s", "name"), [(1, 8, "passed"), (1, 300, "unjudged"), (2, 300, "passed")]
+    ("results", "replay_s", "name"), [(1, 8, "passed"), (1, 300, "unjudged"), (2, 300, "unjudged")]
 )
 def test_a_muted_bugs_search_that_is_open_at_the_end_does_not_fail_the_night(
     world: World, results: int, replay_s: float, name: str

@@ -100,10 +100,7 @@ class Story:
     def _lacks_traces(self) -> bool:
         project = self.project
         deleted = (it for it in self.jobs if project.client.status(it).trace in project.deleted)
-        bugs = ((job, project.bug(job)) for job in deleted)
-        return any(
-            it.state != "unsorted" for job, it in bugs if it.state != "fixed" or it.job == job
-        )
+        return any(project.bug(it).state not in ("fixed", "unsorted") for it in deleted)
 
     def rename(self) -> None:
         project, cause = self.project, self.chance.choice(CAUSES)
@@ -126,8 +123,7 @@ class Story:
         meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
         self.step(meanwhile)
         verdict = self.verdicts[night] = project.end(replay())
-        has_unfit_traces = any(bug.other_targets for bug in project.client.bugs(0.0).bugs)
-        if not (before or may_lack_traces or self._lacks_traces() or has_unfit_traces):
+        if not (before or may_lack_traces):
             assert is_clean(verdict), "a build with no known bug is blamed"
         for job, earlier in before.items():
             is_own = project.client.status(job).target == target.name

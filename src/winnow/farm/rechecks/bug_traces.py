@@ -57,9 +57,9 @@ def traces_of_bug(
     failures = [each for each in failures if not each.is_packed]
     others = _latest_of_each_other_shape(failures, bug) if other_shapes else []
     sources: dict[str, Source] = {}
-    for its in map(client.status, others[:other_shapes]):
-        name = f"result of job {its.job}"
-        blobs[name], sources[name] = its.result, Source(its.job, its.shape != bug.noted_shape)
+    for other in others[:other_shapes]:
+        name = f"result of job {other}"
+        blobs[name], sources[name] = client.status(other).result, Source(other, is_other_road=True)
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
     samples: set[str] = set()
@@ -131,14 +131,13 @@ def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:
 def _latest_of_each_other_shape(failures: list[Failure], bug: Bug) -> list[str]:
     """The newest job for each other sequence of inputs that has led to this bug.
 
-    They are given newest first, so that the way in which a bug came back is replayed early. Only
-    the road that its notes are about comes before them.
+    They are given newest first, so that the way in which a bug came back is replayed early.
     """
     latest: dict[str, str] = {}
     for failure in failures:
         if failure.shape and failure.shape != bug.shape:
             latest.setdefault(failure.shape, failure.job)
-    return [latest[shape] for shape in sorted(latest, key=lambda it: it != bug.noted_shape)]
+    return list(latest.values())
 
 
 def _of_other_builds(failures: list[Failure], bug: Bug, to_check: Target) -> list[Failure]:

@@ -131,8 +131,6 @@ class Bug(Struct, frozen=True, kw_only=True):
     repeat: int = 1  # for how many rounds its best result is played at most
     second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
-    # Its `shape` when it was first named, filed or muted. It stays open while that road fails.
-    noted_shape: str | None = None
     owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
 
     def is_of(self, target: str) -> bool:

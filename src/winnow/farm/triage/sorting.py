@@ -205,13 +205,10 @@ class Sorter:
         return self.bug_of(job) == bug
 
     def possible_bugs_of(self, job: str) -> set[str | None]:
-        """The bug of a failure, or all that explain it if they would be enough for a duplicate. It
-        may be unsorted since they are several, or since it is being searched as a sample.
-        """
+        """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
         member = self._members[job]
         jobs = self._explanations.of(member.look_alikes, member.traits)
-        is_sample = member.failure.state in OPEN_STATES and not member.failure.is_second_search
-        is_unsorted = is_sample or self._is_unsorted_duplicate(member)
+        is_unsorted = self._is_unsorted_duplicate(member)
         return {*map(self.bug_of, jobs if is_unsorted and len(jobs) > 1 else [job])}
 
     def beyond_mute(self, bug: Bug) -> list[str]:
@@ -477,8 +474,6 @@ class Sorter:
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
         roads = Counter(each.shape for each in failures if each.shape)
-        noted_unix_s = self.states.first_note_unix_s(bug)
-        noted = [each for each in failures if each.shape and each.ended_unix_s <= noted_unix_s]
         summary = Bug(
             bug=bug,
             state="unsorted" if bug == best.group else "ongoing",
@@ -504,7 +499,6 @@ class Sorter:
             merged=tuple(merged),
             merged_jobs=tuple(self._best_of_piles(members)[1:]) if merged else (),
             doubt=best.doubt,
-            noted_shape=min(noted, key=_size_of).shape if noted else None,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
             is_by_skipping=bug == best.group and _are_by_skipping(members),
             freeze=_freeze_of_all(members) if bug == best.group else "",

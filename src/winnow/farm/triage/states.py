@@ -86,7 +86,6 @@ class _Notes:
     edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
     # Those of the edits that came with a merge, and go again if that is undone.
     merged_edits: dict[str, str] = field(default_factory=dict)
-    first_edit_unix_s: float = -math.inf
     brought_in: tuple[Build, ...] = ()
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
@@ -147,8 +146,6 @@ class BugStates:
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
-                if not any(self._notes[bug].edits.values()):
-                    self._notes[bug].first_edit_unix_s = entry.unix_s
                 for name, text in asdict(edit).items():
                     if text is not None:
                         self._notes[bug].edits[name] = text
@@ -244,10 +241,6 @@ class BugStates:
 
     def _owes_replays(self, checks: _Checks) -> bool:
         return not self._owing.isdisjoint(_clean(checks)[-1:])
-
-    def first_note_unix_s(self, bug: str) -> float:
-        notes = self._notes[bug]
-        return notes.first_edit_unix_s if any(notes.edits.values()) else -math.inf
 
     def was_split_since(self, bug: str, unix_s: float) -> bool:
         return any(each.unix_s > unix_s for each in self._notes.get(bug, _Notes()).regroupings)
