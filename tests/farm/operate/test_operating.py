@@ -28,7 +28,7 @@ from bench.farm.standin import Planted, standin_trace
 from tests.farm.operate.test_commands import a_companys_authority
 from tests.minimize.planted import Bug
 from winnow.farm.client import Client, RefusedError
-from winnow.farm.config import Identity, Right
+from winnow.farm.config import Identity
 from winnow.farm.operate import readiness
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.storage.blobs.client import connect_blobs
@@ -251,36 +251,6 @@ def test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing(
             assert rig.client.fetch(trace) == data
         asyncio.run(readiness.bring_up(rig.farm, rig.farm.plan(1)))
         wait_until(lambda: [each.version for each in rig.client.workers().workers] == ["next"], 60)
-
-
-def test_the_nodes_state_is_shown_in_an_outage_but_not_to_a_token_revoked_behind_a_cut() -> None:
-    """The coordinator sleeps through the revocation, and then reaches no store."""
-    with local_farm(workers=0) as rig:
-        missed, other, _ = rig.farm.config().urls
-        coordinator, stores = rig.nodes("coordinator")[0], rig.nodes("store")
-
-        def statuses(right: Right) -> set[int]:
-            headers = {"Authorization": f"Bearer {rig.farm.config().token(right)}"}
-            with httpx.Client(base_url=missed, headers=headers, timeout=60) as http:
-                paths = "/v1/farm", "/v1/workers", "/metrics", "/farm"
-                return {http.get(path).status_code for path in paths}
-
-        wait_until(lambda: statuses("read") == {200}, PATIENCE_S)
-        coordinator.signal(signal.SIGSTOP)
-        Client([other], rig.farm.config().token("admin")).revoke_token("read")
-        for store in stores:
-            store.signal(signal.SIGKILL)
-        time.sleep(3)
-        coordinator.signal(signal.SIGCONT)
-        assert statuses("read") <= {303, 401, 503}
-
-        asyncio.run(readiness.bring_up(rig.farm, rig.farm.nodes()))
-        wait_until(lambda: 401 in statuses("read"), PATIENCE_S)
-        for store in rig.nodes("store")[:3]:
-            store.signal(signal.SIGKILL)
-        time.sleep(3)
-        wait_until(lambda: statuses("submit") == {200}, PATIENCE_S)
-        assert 200 not in statuses("read")
 
 
 def test_new_work_is_refused_by_a_coordinator_to_which_three_blob_ports_are_silent() -> None:

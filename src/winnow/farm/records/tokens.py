@@ -2,7 +2,8 @@
 
 The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
 reads the changes every second or two. One that is cut off from the stores changes nothing and
-shows nothing, so a token that was revoked meanwhile gains nothing there.
+hands out no data. So a token that was revoked meanwhile can see only the state of the farm's nodes,
+which an operator needs most during an outage.
 """
 
 import asyncio

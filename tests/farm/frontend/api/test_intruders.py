@@ -195,7 +195,7 @@ def test_a_revoked_token_cannot_finish_an_upload_that_it_had_begun(route: str) -
         assert (list(farm.storage.contents.logs), farm.storage.contents.blobs) == (["tokens"], {})
 
 
-def test_without_the_ledger_a_coordinator_shows_only_its_state_and_only_in_an_outage(
+def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_its_state(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It cannot hear that the token has been revoked."""
@@ -210,34 +210,21 @@ def test_without_the_ledger_a_coordinator_shows_only_its_state_and_only_in_an_ou
         monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
         later_s = time.monotonic() + 3
         monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
-        assert [http.get(path).status_code for path in paths] == [503, 503, 503, 503]
-        farm.storage.faults.hears_of_no_quorum = True
         assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
 
 
-@pytest.mark.parametrize(
-    "is_an_outage",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="nobody can read the revocation"
-            ),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot read the revocation")
 def test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state(
-    is_an_outage: bool, monkeypatch: pytest.MonkeyPatch
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     with (
         served() as farm,
         httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer r"}, timeout=60) as http,
     ):
         http.get("/v1/farm").raise_for_status()
+        farm.storage.faults.cut_off = True
         elsewhere = tokens.TokenBook(MemoryStorage(farm.storage.contents).ledger, WITH_AN_OPERATOR)
         asyncio.run(elsewhere.revoke("viewer", "operator"))
-        farm.storage.faults.cut_off = farm.storage.faults.hears_of_no_quorum = is_an_outage
         later_s = time.monotonic() + 3
         monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
         assert http.get("/v1/farm").status_code in (401, 503)

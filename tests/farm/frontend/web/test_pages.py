@@ -295,7 +295,7 @@ def test_a_jobs_page_follows_it_and_says_when_it_cannot(farm: Served, contents: 
         expect(page.locator("text=Best result so far")).to_be_visible(timeout=PATIENCE_MS)
         assert "17" in page.inner_text(".tiles")
 
-        farm.storage.faults.cut_off = farm.storage.faults.hears_of_no_quorum = True
+        farm.storage.faults.cut_off = True
         expect(page.locator("#stale")).to_be_visible(timeout=PATIENCE_MS)
         page.click("nav >> text=Farm")
         expect(page.locator("#shares")).to_be_visible()
@@ -303,7 +303,7 @@ def test_a_jobs_page_follows_it_and_says_when_it_cannot(farm: Served, contents: 
 
 def test_prometheus_can_read_the_metrics_even_with_no_quorum(farm: Served) -> None:
     for is_cut_off in (False, True):
-        farm.storage.faults.cut_off = farm.storage.faults.hears_of_no_quorum = is_cut_off
+        farm.storage.faults.cut_off = is_cut_off
         text = httpx.get(f"{farm.url}/metrics", headers={"Authorization": "Bearer r"}).text
         values = {
             (sample.name, *sample.labels.values()): sample.value

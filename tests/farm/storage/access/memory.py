@@ -44,7 +44,6 @@ class Faults:
 
     chance: random.Random = field(default_factory=lambda: random.Random(0))
     cut_off: bool = False
-    hears_of_no_quorum: bool = False  # from the stores that it still reaches
     max_delay_s: float = 0.0  # each way
     unknown_share: float = 0.0  # of writes; half of these land
     lost_share: float = 0.0  # of the messages that the bus brings
@@ -216,8 +215,7 @@ class MemoryStorage:
         self.bus = MemoryBus(self.contents, self.faults)
 
     def health(self) -> Health:
-        refusal = "the stores cannot be reached" if self.faults.cut_off else None
-        return Health(refusal, is_ledger_stopped=self.faults.hears_of_no_quorum)
+        return Health("the stores cannot be reached" if self.faults.cut_off else None)
 
     async def bases(self) -> list[int]:
         return [0]

@@ -84,10 +84,9 @@ class Context:
         """Finds who holds the caller's token, and first rereads the list of tokens if that is
         needed.
 
-        An operator must be able to see the farm's state while the stores say that they have no
-        quorum. Nothing can be revoked meanwhile, so for that a list of any age will do. But a
-        coordinator that has never read the list cannot tell which tokens in its configuration have
-        been revoked, so it lets nobody in.
+        An operator must be able to see the farm's state while the stores have no quorum, so for
+        that a list of any age will do. But a coordinator that has never read the list cannot tell
+        which tokens in its configuration have been revoked, so it lets nobody in.
         """
         holder = await self._look_up_freshly(look_up, request, to_change)
         if holder and holder.right == "join" and request.scope["path"] not in _PATHS_OF_JOINING:
@@ -110,8 +109,8 @@ class Context:
         self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
     ) -> TokenHolder | None:
         tokens, holder = self.tokens, look_up()
-        is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE and not to_change
-        oldest_s = math.inf if is_of_state and self.storage.health().is_ledger_stopped else FRESH_S
+        is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
+        oldest_s = math.inf if is_of_state and not to_change else FRESH_S
         if holder is not None and tokens.was_read_within(oldest_s):
             return holder
         try:

@@ -176,8 +176,6 @@ class StoreHealth(Struct, frozen=True):
 class Health(Struct, frozen=True):
     refusal: str | None  # why new campaigns and traces must be refused, if they must
     stores: tuple[StoreHealth, ...] = ()
-    # The stores say that they have no quorum, or have gone back in time. Silence proves neither.
-    is_ledger_stopped: bool = False
 
 
 class Storage(Protocol):

@@ -143,11 +143,7 @@ class StoreMonitor:
             for store in self._caller.access.stores
         )
         refusal = self.lack_of_room() or self.lack_of_ledger() or self._lack_of_blob_servers()
-        access = self._caller.access
-        out_of_service = {name for name, report in reports.items() if not report.is_serving}
-        may_serve = [voter for voter in access.voters if voter.name not in out_of_service]
-        is_stopped = len(may_serve) < access.quorum or self._floor[1] == _OUT_OF_REACH
-        return Health(refusal, stores, is_ledger_stopped=is_stopped)
+        return Health(refusal, stores)
 
     def _detail_of(self, report: Report) -> str:
         return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
