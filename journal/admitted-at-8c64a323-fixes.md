@@ -25,6 +25,6 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 
 | What | End |
 |---|---|
-| Five expected failures on moved, reworded and hidden bugs were turned round | The one on a broken command holds again. The others asked for two answers to one observation, so they are not put back. Their successors assert that likeness, and would fail if it ended |
+| Five expected failures on moved, reworded and hidden bugs were turned round | The one on a broken command holds again. The others ask for two answers to one observation, and are back as expected failures. Their successors assert that likeness, and would fail if it ended |
 | The tests of a fresh dump, and of a renamed `ready`, were given more settings | Not put back. Without those settings the check is inconclusive, which is tested for the dump |
 | Another controller under the same name is refused | Not put back. That rule [guessed from shared lines](declared-projects.md), and forgot some renamed controllers' bugs. A verdict is of the build that ran, and a target of another `project` is refused |

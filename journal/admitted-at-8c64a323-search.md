@@ -42,3 +42,4 @@ Each row is a failure, a weakened promise or a loosened test that the documents 
 | A complaint that looks like noise still makes another crash | Put back under its name, and passes. So does the case of 500 lines, in `test_a_crash_that_lacks_the_recorded_complaint_is_another` |
 | A buried complaint counts in an earlier version's trace | It cannot pass: `test_an_older_trace_whose_tail_lacks_the_complaint_is_the_same_for_any_complaint` shows that what was stored is equal. `test_the_result_of_an_older_trace_that_names_no_crash_states_its_doubt` now demands the safe answer |
 | A trace that mostly floods is not certified | Kept. The verdicts that it now allows are of traces that never hit. It still requires `flaky` of all others, and now that there is no result |
+| OVN's search ends in 600 s | Not put back. It took 573 s, so that limit failed by chance. The test still holds the search to 250 replays and 6 inputs, which do not depend on the machine's speed |

@@ -16,3 +16,7 @@ The search is not the cause for `stale-retirement`, as far as one recording show
 ## True fixes
 
 `python -m bench.false_fixes judge --changes true` ran on seven new results of Kestrel and Heron that 8c64a323 had made, once for each commit in turns, on two shared cores. Both 8c64a323 and c906731c called all seven fixed. 1d827d56 then checked ten more, and called nine fixed. The fix of `tenth-move` was inconclusive in three of three checks, for a loop under a quarter of the waits. So it was in one check at 8c64a323, and in one of two at 3cb07e16. Kestrel's other bugs stay on in that build. Two bugs were not run, for lack of time.
+
+## Fresh seeds
+
+`bench.found` searched 12 failures of the five samples from seeds 97001 to 97003 at 2bf1b472, each on one core for 75 s. Six were certified. Four of the others were searched again at 503c598e for 240 s, and all four were certified. Eight of the ten results were audited: each was of the recorded bug, came back in 10 of 10 replays, and passed 3 of 3 on the correct build. One of Kestrel's states a doubt. 8c64a323 was not run on these seeds.

@@ -10,4 +10,6 @@
 
 **What is left.** The bug is open. To slow the time of day too would take a change to the timekeeper, which was not tried. Replicas that compare monotonic times are not correct: no two machines share that clock.
 
+**Why it gives no safe answer either.** That would be no verdict after any such slowing. But a replay slows the clocks just when a restart races with a lease, which is what Osprey's `inherited-key` needs: of ten fresh results, that bug's was the one that kept this ordering. The doubt cannot be kept to controllers that read the time of day, since every logger does. That was reasoned, and not built.
+
 **Test.** `test_slowing_all_timers_stretches_no_lease` is expected to fail.
