@@ -77,3 +77,8 @@ def test_a_segfault_whose_function_is_unknown_or_was_not_stored_still_comes_back
     assert witness.last_words
     stored = replace(witness, last_words=replace(witness.last_words, interrupted=""))
     assert same_violation(replace(seen, witnesses=(stored,)), seen)
+
+
+def test_a_hang_that_a_watchdog_aborts_is_one_crash_wherever_it_was_interrupted() -> None:
+    stacks = (["Current thread 0x7f:", f'  File "a.py", line 3 in {it}'] for it in ("step", "hop"))
+    assert same_violation(*(crash_violation(0, -6, log) for log in stacks))

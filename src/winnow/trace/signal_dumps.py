@@ -14,10 +14,14 @@ These three all name `reroute`. They are of Python's faulthandler, glibc's `back
 """
 
 import re
+import signal
 from collections.abc import Sequence
 from itertools import dropwhile
 
 from winnow.trace.crashes import SHORTENED_LINE, frame_in
+
+# An instruction raises these. Any other may come from a watchdog, and find a process anywhere.
+FAULTS = signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL
 
 _MOST_LINES = 400
 _PYTHON_STACK = re.compile(r"^Current thread 0x.*:\n((?:  File .*\n)+)", re.MULTILINE)
