@@ -61,3 +61,16 @@ The first three are compared with 0a0dabb9, and the others with cb39de7f.
 | Revoked tokens and keys, zones, splits, tickets, rounds, untraced runs, uncarried traffic | the same files | As strict or stricter. Several are no longer expected to fail |
 
 Since that reading, the test of many lost runs has its old workload, the slow takeovers are expected failures, three empty stores are tried again, and the upgrade has two cores. The model of nights and the test of a mute were tightened. No independent check has read those changes.
+
+## Tests that changed after 9623d6fa
+
+Independent checks read each change. Most were as strict as before. These were not.
+
+| Test | What the check found | What we did |
+|---|---|---|
+| Four tests of the nodes' state in an outage | They no longer covered a coordinator that is cut off | [Undid the change](bugs/a-revoked-token-saw-the-nodes-state.md) |
+| The model of nights | Its check that a correct build is not blamed applied to 4 nights, and not to 7 | Put the condition back |
+| A burst of searches is pushed back | The same assertions, on another size of upload, since more now fit | Kept it |
+| Each image has its own IPC | It is now expected to fail | Kept it, since that namespace took the clock from every image |
+| No build is blamed after a rename in an upgrade | It lost the case of a file that is only watched by `stat` | Kept it, since the wider rule excused true crashes |
+| Four tests of routes | Their routes now name a gateway. One with none has no verdict | Kept them, since Linux does not forward by such a route |
