@@ -6,9 +6,9 @@
 
 **Cause.** 1d827d56 asked for every recorded error after a stack. The old build's crashes without that line were then another bug, which excused the new build's. A test then showed the same false "fixed" for a chance remark before a plain complaint.
 
-**Fix.** That rule is gone. And the check of a fix excuses no crash that has the recorded stack, or that logs nothing which the recorded one lacks. It is inconclusive.
+**Fix.** That rule is gone. And the check of a fix excuses no crash that lacks a stack or a line of its own. It is inconclusive.
 
-The first form of that took all unshared lines for possible remarks. An independent attempt to break it kept a true fix from passing by a second crash with the same farewell, and still got a false "fixed" where the chance error was the log's last line. Both are mended.
+The first form of that took all unshared lines for possible remarks. An independent attempt to break it kept a true fix from passing by a second crash with the same farewell, and still got a false "fixed" where the chance error was the log's last line. Both are mended. So is a true fix that was "still there" by a crash with the same caught stack and another error: another build's added lines are now excused only if it lacks no recorded one. A build that rewords its shutdown therefore has another crash, as at 8c64a323.
 
 **Cost.** An error after a caught stack is again [taken for that stack alone](../comparing-crashes.md). A true fix is inconclusive if its runs meet another crash of the old build that has the same status and no words of its own.
 

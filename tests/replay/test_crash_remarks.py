@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.minimize.toy import cuts, failure, make_target, winnow
-from tests.testbed.processes.test_crash import crash
+from tests.testbed.processes.test_crash import crash, python
 from winnow import api
 from winnow.minimize.certificate import CertificateError, check_recorded_crash, verified
 from winnow.replay.attempt import Gap, Subsequence
@@ -15,7 +15,7 @@ from winnow.replay.driver import Replayer
 from winnow.replay.graph import END
 from winnow.trace.crashes import names_in
 from winnow.trace.file import read_trace
-from winnow.trace.sameness import same_violation
+from winnow.trace.sameness import may_be_same_crash, same_violation
 
 REMARKS_AND_LIVES = """
     def react(switch):
@@ -154,3 +154,12 @@ def test_another_build_has_the_crash_without_its_chance_remark(tmp_path: Path) -
     )
     if not winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]:
         pytest.fail("it was taken for another crash")
+
+
+def test_another_builds_own_complaint_after_a_caught_stack_makes_another_crash() -> None:
+    logs = (python("f", f"OSError\nERROR {it}\nINFO bye") for it in ("no route", "a lease is old"))
+    recorded, seen = map(crash, logs)
+    remarks = CrashRemarks(recorded, (0,), lambda _: set(), lambda: None)
+    remarks.is_another_build = True
+    assert not same_violation(recorded, remarks.marked(seen))
+    assert not may_be_same_crash(recorded, seen)

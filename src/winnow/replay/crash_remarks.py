@@ -58,11 +58,11 @@ class CrashRemarks:
         words = seen.witnesses[0].last_words or LastWords("")
         said = f"{words.said} {(words.folded or words).said}".split()
         self._never_said_again = {it for it in self._never_said_again if digest_of(it) not in said}
-        if self.is_another_build:
-            lines = (*words.new_lines, *(words.folded or words).new_lines)
-            seen = with_remarks(seen, map(digest_of, lines))
         plain = with_remarks(seen, self._known).witnesses[0]
         unshared = unshared_lines(self._recorded.witnesses[0], plain)
+        lines = {*words.new_lines, *(words.folded or words).new_lines}
+        if self.is_another_build and lines.issuperset(set(unshared) - self._survived):
+            seen = with_remarks(seen, map(digest_of, lines))
         remarks = (line for line in unshared if at_best or self._is_survived(line))
         seen = with_remarks(seen, self._known.union(map(digest_of, remarks)))
         return self.with_absent_lines(seen) if self._whole_crashes == _LEAST_CRASHES else seen

@@ -433,13 +433,13 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
 
 
 def has_no_words_of_its_own(recorded: Witness, seen: Witness) -> bool:
-    """Whether a crash has the recorded stack, or else logs nothing that the recorded one lacks."""
+    """Whether a crash has any recorded stack, and no line that tells it from the recorded one."""
     then, now = _words_of(recorded), _words_of(seen)
     if (then.process, then.declared or "") != (now.process, now.declared or ""):
         return False
     if not (then.said and now.said) or _fresh_stacks(then) != _fresh_stacks(now):
         return False
-    return bool(_fresh_stacks(now)) or set(now.new_lines).isdisjoint(unshared_lines(recorded, seen))
+    return set(now.new_lines).isdisjoint(unshared_lines(recorded, seen))
 
 
 def possible_remarks(words: LastWords) -> set[str]:
