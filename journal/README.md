@@ -160,6 +160,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The figures of the first version](figures-of-the-first-version.md)
 - [What changed in version 1.0, and what each fix cost](what-changed-in-version-1.md)
 - [Figures of older designs](figures-of-older-designs.md)
+- [A record of requests after the last fixes](a-record-after-the-last-fixes.md)
 - [What the fixes after 8c64a323 cost](what-the-fixes-cost.md)
 - [Are the tests as strict as they were?](a-check-of-replaced-tests.md)
 - [Following the bottleneck](following-the-bottleneck.md)

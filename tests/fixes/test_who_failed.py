@@ -111,7 +111,7 @@ def test_the_logs_in_a_searchs_work_folder_are_not_taken_for_results(tmp_path: P
         for path in (bugs / "search-logs" / "attempt-1.trace", work.log_path(1)):
             path.write_bytes(data)
     assert as_json("regress", bad, bugs, status=1)["back"] == 1
-    command = [sys.executable, "-m", "pytest", "--collect-only", "-q", f"--winnow-target={bad}"]
+    command = [sys.executable, "-m", "pytest", "--co", "--verbosity=-1", f"--winnow-target={bad}"]
     listed = subprocess.run(command, cwd=bugs, capture_output=True, text=True, check=True).stdout
     assert listed.count("::stays-fixed") == 1
 
