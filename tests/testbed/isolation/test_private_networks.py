@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 from typing import Any
 
@@ -141,6 +142,23 @@ def test_a_closed_fixed_port_of_another_machine_refuses_calls_until_it_opens(
     """
     trace = run(tmp_path, having(process("talk", code, ports=FIXED)), touch("go"), WAIT)
     assert said(trace) == ["Connection refused", "b'hello\\n'"]
+
+
+def test_time_is_skipped_while_a_call_waits_at_another_machines_fixed_port(tmp_path: Path) -> None:
+    loads_s = 100
+    code = f"""
+        if {{replica}}:
+            time.sleep({loads_s})
+            socket.create_server(("", 179)).accept()[0].sendall(b"hello\\n")
+        else:
+            saw(socket.create_connection(("replica1", 179)).recv(9))
+        print("up", flush=True)
+    """
+    target = having(process("talk", code, ports=FIXED))
+    target = replace(target, check=replace(target.check, startup_s=2 * loads_s))
+    began_s = time.monotonic()
+    assert said(run(tmp_path, target, SETTLE)) == ["b'hello\\n'"]
+    assert time.monotonic() - began_s < loads_s
 
 
 def test_every_replica_may_speak_openflow_on_the_same_fixed_port(tmp_path: Path) -> None:

@@ -19,7 +19,7 @@ from typing import Literal, NamedTuple
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.isolation.netlink import Address
+from winnow.testbed.isolation.netlink import LOOPBACK_INDEX, Address
 from winnow.testbed.isolation.stacks import OWN_MARK, PrivateStack, Stack
 from winnow.trace.outcome import Reason
 
@@ -34,7 +34,7 @@ _FLAGS_AT, _CHECKSUM_AT = 13, 16  # in a TCP header
 # Classic BPF, as in linux/filter.h.
 _LOAD_WORD, _LOAD_BYTE, _LOAD_BYTE_AFTER, _FIND_HEADERS_END = 0x20, 0x30, 0x50, 0xB1
 _AND, _IF_EQUAL, _KEEP_BYTES = 0x54, 0x15, 0x06
-_PACKETS_MARK, _ALL = 0xFFFFF014, 0xFFFFFFFF
+_PACKETS_INTERFACE, _PACKETS_MARK, _ALL = 0xFFFFF008, 0xFFFFF014, 0xFFFFFFFF
 # A TCP socket's filter sees a packet from its TCP header on, and a raw one's from its IP header.
 _ALL_BUT_UNMARKED_CALLS = (
     (_LOAD_BYTE, 0, 0, _FLAGS_AT),
@@ -53,6 +53,12 @@ _CALLS_OF_THE_PROCESS = (
     (_LOAD_WORD, 0, 0, _PACKETS_MARK),
     (_IF_EQUAL, 1, 0, OWN_MARK),
     (_KEEP_BYTES, 0, 0, _ALL),
+    (_KEEP_BYTES, 0, 0, 0),
+)
+# A packet loses its mark on the cable, and only Winnow sends over that to a process's inside.
+_NONE_FROM_THE_CABLE = (
+    (_LOAD_WORD, 0, 0, _PACKETS_INTERFACE),
+    (_IF_EQUAL, 1, 0, LOOPBACK_INDEX),
     (_KEEP_BYTES, 0, 0, 0),
 )
 
@@ -139,11 +145,16 @@ class Ring(NamedTuple):
 
 
 class Bell:
-    """Hears every call that is made in one stack."""
+    """Hears every call that a process makes in one stack.
 
-    def __init__(self, stack: PrivateStack) -> None:
+    It must hear none of Winnow's own. A refused one is made again whenever Winnow's loop wakes, so
+    it would keep waking that loop, and the controller would never count as idle.
+    """
+
+    def __init__(self, stack: PrivateStack, *, is_inside: bool = False) -> None:
         self._socket = stack.make_special(socket.AF_INET, socket.IPPROTO_TCP)
-        attach_filter(self._socket, _CALLS_OF_THE_PROCESS)
+        first = _NONE_FROM_THE_CABLE if is_inside else ()
+        attach_filter(self._socket, (*first, *_CALLS_OF_THE_PROCESS))
         self._socket.setsockopt(socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, OWN_MARK)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)

@@ -67,8 +67,6 @@ class PrivateWiring(ProcessWiring):
         self._make_network, self._clock = networks.make, clock
         self._networks: dict[ProcessId, ProcessNetwork] = {}
         self._bells: dict[Stack, tuple[ProcessId, Bell]] = {}
-        machines = {process.machine for process in self.processes}
-        self._machine_at = {addresses.layout.ip_of(each): each for each in machines}
         self._doors: dict[tuple[Stack, str, int], Door] = {}
         self._datagrams = Datagrams(
             partial(next, self.numbers), self.note_use, addresses.layout.channels
@@ -99,7 +97,7 @@ class PrivateWiring(ProcessWiring):
         network = self._networks[process] = self._make_network(process.machine)
         self._uncarried.watch(process, network.inside)
         for stack in network.stacks:
-            bell = Bell(stack)
+            bell = Bell(stack, is_inside=stack is network.inside)
             self._bells[stack] = process, bell
             self.poller.watch(bell.fileno(), partial(self._hear_bell, stack))
             self.poller.urgent_jobs.append(partial(self._answer_bell, stack))
@@ -213,12 +211,10 @@ class PrivateWiring(ProcessWiring):
         """Answers the calls that a door has kept out. `unguarded` did so until just now. This adds
         and removes no door, so it is safe in the middle of another job.
         """
-        process, bell = self._bells[stack]
+        _, bell = self._bells[stack]
         for ring in bell.rings():
             if not (door := self._door_for(stack, ring)):
-                # The bell also hears the calls that Winnow puts through from other machines.
-                if self._machine_at.get(ring.source[0], process.machine) == process.machine:
-                    self._strays.add((stack, ring.called))
+                self._strays.add((stack, ring.called))
             elif door.state == "guarded":
                 self._ports[door.endpoint].host = ring.called[0]
                 (bell.refuse if self.is_closed(door.endpoint) else bell.repeat)(ring)
