@@ -6,12 +6,14 @@
 
 **Cause.** A store that brings its disk to a new address must be let in, since a farm has to outlive a change of addresses. A clone brings the same bytes.
 
-**Fix.** None yet. Three were considered, and none was built.
+**Fix.** In part. A store whose disk names another host than its file asks at that former address before it starts. If its own identity answers there, it refuses by name. That costs a moved store up to 1.5 s, once.
+
+The original is usually stopped for the copy, and may come back later. That is still not noticed.
 
 | Idea | Why not |
 |---|---|
 | Refuse every edited `host` | A farm that gets new addresses would need all its stores replaced, and only two may be at a time |
-| The clone asks at its former address before it starts | The original is usually stopped for the copy, and may come back later |
+| The original asks at the address that the voters have for it | Two nodes may reach one machine by different addresses, so each keeps its file's. The record cannot say which is the later one |
 | A move raises the store's incarnation | That is `--replace-store` without its guard against three old machines |
 
-**Test.** `test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused`, which is expected to fail.
+**Test.** `test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused`. `test_a_store_that_returns_after_its_clone_has_started_is_refused` is expected to fail.

@@ -175,20 +175,42 @@ async def test_a_host_that_is_edited_by_hand_gives_no_second_machine_its_identit
     await six.whole(*six.stores)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a store that moved")
-async def test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused(six: Rig) -> None:
-    await six.whole(*six.stores)
-    await six.kill("store1")
-    original, log = OldMachine(six, "store1"), six.farm.log_of("store1")
-    shutil.copytree(six.farm.folder_of("store1"), original.disk)
+async def copy_to_a_host_that_is_edited_by_hand(rig: Rig) -> OldMachine:
+    """Leaves store1 and its original stopped."""
+    await rig.whole(*rig.stores)
+    await rig.kill("store1")
+    original = OldMachine(rig, "store1")
+    shutil.copytree(rig.farm.folder_of("store1"), original.disk)
     first, *others = original.access.stores
-    six.reconfigure(stores=(replace(first, host="127.0.0.2"), *others))
-    log.write_text("")
+    rig.reconfigure(stores=(replace(first, host="127.0.0.2"), *others))
+    rig.farm.log_of("store1").write_text("")
+    return original
+
+
+async def comes_to_serve(log: Path) -> bool:
+    await until(lambda: bool(re.search("--replace-store|serves blobs", log.read_text())), 60)
+    return "serves blobs" in log.read_text()
+
+
+async def test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused(six: Rig) -> None:
+    original, log = await copy_to_a_host_that_is_edited_by_hand(six), six.farm.log_of("store1")
     with original.running():
         await original.says("serves blobs")
         six.start("store1")
-        await until(lambda: bool(re.search("--replace-store|serves blobs", log.read_text())), 60)
-    assert "serves blobs" not in log.read_text()
+        assert not await comes_to_serve(log)
+        await six.kill("store1")
+    log.write_text("")
+    six.start("store1")
+    assert await comes_to_serve(log)  # now the store has only moved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a store that moved")
+async def test_a_store_that_returns_after_its_clone_has_started_is_refused(six: Rig) -> None:
+    original = await copy_to_a_host_that_is_edited_by_hand(six)
+    six.start("store1")
+    await until(lambda: "serves blobs" in six.farm.log_of("store1").read_text(), 60)
+    with original.running():
+        assert not await comes_to_serve(original.log)
 
 
 async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_they_started(

@@ -39,6 +39,8 @@ async def members_to_start_with(
             farm = await _ask_the_voters(config.access, own, saved)
     elif saved.merged_with(listed) != saved:
         farm = await _ask_the_voters(config.access, own, saved)
+    if saved.includes(own.identity) and (former := saved.named(name)).host != own.host:
+        await _require_to_be_gone(config.access, former)
     proposed = listed.deferring_to(farm)
     if (rightful := proposed.named(name)) != own:
         raise BadInputError(
@@ -106,6 +108,20 @@ def _require_to_be_the_same_host(own: StoreAddress, recorded: StoreAddress) -> N
             f"the host of {own.name} was changed by hand, and this machine lacks that store's disk"
             f" (run `winnow configure --replace-store {own.name}` on the changed files, which shuts"
             " the old machine out)"
+        )
+
+
+async def _require_to_be_gone(access: Access, former: StoreAddress) -> None:
+    """A store may bring its disk to a new address, but a copy of a disk brings the same bytes."""
+    async with contextlib.aclosing(Caller(access)) as caller:
+        try:
+            report = await caller.ask(former, "report", Members(), Report, REPORT_S)
+        except StoreError:
+            return
+    if report.identity == former.identity:
+        raise BadInputError(
+            f"{former.name} still runs at {former.host}, and this disk is a copy of that one (stop"
+            f" it for good, or run `winnow configure --replace-store {former.name}`)"
         )
 
 
