@@ -742,6 +742,10 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A short network cut threw away a run that had no verdict](bugs/a-cut-threw-an-unknown-run-away.md)
 - [A late pack was forgotten with the coordinator that had taken it](bugs/a-late-pack-was-forgotten.md)
 - [A mute covered another bug with the same diagnosis](bugs/a-mute-covered-another-bug.md)
+- [A night's verdict left out some failures that were muted with no result](bugs/a-given-up-sample-was-muted-in-silence.md)
+- [A check on an old version with a new digest closed a later bug](bugs/a-rebuilt-old-version-closed-a-later-bug.md)
+- [A night gave two counts of its lost runs](bugs/a-night-gave-two-counts-of-lost-runs.md)
+- [`winnow merge` did not show the mute that it had spread](bugs/the-merge-command-did-not-show-a-mute.md)
 - [A split that took all of a merged bug's failures lost its id and notes](bugs/a-split-lost-a-merged-bugs-id.md)
 - [The check of a fix split a failure off on one machine's word](bugs/one-machine-split-a-bug.md)
 - [A run that was lost with both its worker and its coordinator was not made again](bugs/runs-were-lost-with-worker-and-coordinator.md)

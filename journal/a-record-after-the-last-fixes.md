@@ -12,4 +12,6 @@ An independent check recorded what clients sent and got back, while a farm's nod
 
 No job reported twice, so the record says nothing of results that grow. It had no packs, mutes, checks of fixes, restores, TLS or damaged disks.
 
-Two leads were not followed. Nine of 21 nights, each of 20 to 70 s, made no run on the crowded farm and ended unjudged. One night's headline counted 2 lost runs, and its complaint 9.
+It gave two leads. One night's headline counted 2 lost runs, and [its complaint 9](bugs/a-night-gave-two-counts-of-lost-runs.md).
+
+Nine of 21 nights, each of 20 to 80 s, made no run on the crowded farm. All nine ended with exit status 3. Throughout each, at least three submitted traces and 25 searches in all were open on five workers, and nodes were failing. With no faults, a night of 25 s on three workers got runs and passed, behind 286 queued campaigns and again behind six submitted traces. So this was not taken for a bug.

@@ -106,7 +106,10 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
         why = ", ".join(f"{times:,} {reason}" for reason, times in reasons)
         yield f"{lost:,} of its {total:,} runs were lost ({why}), which is too many."
     if owed := len(account_of_leases(night).owed):
-        yield f"Lost with a worker or a coordinator, and not made again: {counted(owed, 'run')}."
+        yield (
+            f"Lost with a worker or a coordinator, and not made again: {counted(owed, 'run')}, "
+            "including any that a lost coordinator had only planned, which are not counted as lost."
+        )
 
 
 def _about_a_topology(share: TopologyShare, night: Night) -> Iterator[str]:

@@ -87,20 +87,17 @@ def report_on(
     # `--fail-on new` overlooks all of an entry that was never fixed, whether or not it is muted.
     counted = (bug for bug, _ in report.bugs if report.terms.fail_on == "any" or bug.fixed_build)
     unmeant = {bug.bug: jobs[0] for bug in counted if (jobs := sorter.beyond_mute(bug))}
-    bugs = _without_muted_duplicates(report.bugs, found, sorter)
-    return replace(report, verdict=judge_night(replace(report, bugs=bugs), known, unmeant))
-
-
-def _without_muted_duplicates(
-    bugs: Sequence[tuple[Bug, int]], failures: Iterable[str], sorter: Sorter
-) -> list[tuple[Bug, int]]:
-    """Leaves out an unsorted entry if only muted bugs explain those of the failures that it has."""
-    muted = {bug.bug for bug, _ in bugs if bug.muted}
-    excused = {bug.bug for bug, times in bugs if bug.state == "unsorted" and times and muted}
-    for job in failures:
-        if (entry := sorter.bug_of(job)) in excused and not sorter.possible_bugs_of(job) <= muted:
-            excused.remove(entry)
-    return [(bug, times) for bug, times in bugs if bug.bug not in excused]
+    by_looks = sorter.taken_only_for({bug.bug for bug, _ in report.bugs if bug.muted}, found)
+    # An unsorted entry counts unless only muted bugs explain each of its failures of this night.
+    unexcused = {sorter.bug_of(each) for each in found.keys() - by_looks}
+    bugs = [
+        (bug, runs)
+        for bug, runs in report.bugs
+        if bug.state != "unsorted" or not runs or bug.bug in unexcused
+    ]
+    muted_by_looks = sum(found[each] for each in by_looks)
+    verdict = judge_night(replace(report, bugs=bugs), known, unmeant, muted_by_looks)
+    return replace(report, verdict=verdict)
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:

@@ -19,10 +19,14 @@ _MOST_COMPLAINTS = 30  # a verdict must fit in its job's record
 
 
 def judge_night(
-    report: NightReport, known: Sequence[Bug] = (), unmeant: Mapping[str, str] = {}
+    report: NightReport,
+    known: Sequence[Bug] = (),
+    unmeant: Mapping[str, str] = {},
+    muted_by_looks: int = 0,
 ) -> JobVerdict:
     """The verdict on a night that has ended. `known` has every bug of the farm, and `unmeant` has
-    a job for each muted bug of the build that has a trigger which the mute does not cover.
+    a job for each muted bug of the build that has a trigger which the mute does not cover. So many
+    of the night's failures are `muted_by_looks`, since they have no result of their own.
     """
     terms = report.terms
     only_news = terms.fail_on == "new"
@@ -53,10 +57,11 @@ def judge_night(
     weighed.add(RunOutcome(Reason.VIOLATION), len(alarms))
     weighed.add(RunOutcome(Reason.NOTHING_JUDGED), len(complaints))
     verdict = weighed.verdict(allowed_lost_share(report))
+    found = _bugs_found(report, alarms, muted_by_looks)
     return JobVerdict(
         verdict.name,
         verdict.night_exit_status,
-        f"{verdict.name.capitalize()}: {_amount_judged(report)} {_bugs_found(report, alarms)}",
+        f"{verdict.name.capitalize()}: {_amount_judged(report)} {found}",
         complaints=(*findings_of(report), *complaints[:_MOST_COMPLAINTS]),
         alarms=alarms,
     )
@@ -125,7 +130,7 @@ def _amount_judged(report: NightReport) -> str:
     return f"{text})."
 
 
-def _bugs_found(report: NightReport, alarms: Sequence[str]) -> str:
+def _bugs_found(report: NightReport, alarms: Sequence[str], muted_by_looks: int) -> str:
     """Names everything for which the night may fail."""
     states = Counter(bug.state for bug, _ in report.bugs if bug.state != "unsorted")
     news = f"{states['new']:,} new"
@@ -134,9 +139,9 @@ def _bugs_found(report: NightReport, alarms: Sequence[str]) -> str:
     unsorted = (times for bug, times in report.bugs if bug.state == "unsorted" if bug.bug in alarms)
     if failures := sum(max(times, 1) for times in unsorted):  # a second search counts no run
         news += f"; and {counted(failures, 'failure')} with no result yet, which may be new"
-    muted = (min(times, bug.unexamined) for bug, times in report.bugs if bug.muted)
-    if alike := sum(muted):
-        news += f"; and up to {counted(alike, 'failure')} muted by looks alone, with no replay"
+    if muted_by_looks:
+        alike = counted(muted_by_looks, "failure")
+        news += f"; and up to {alike} muted by looks alone, with no result"
     if faults := report.outcomes.runs.get(Reason.BUILD_AT_FAULT):
         news += f"; and {counted(faults, 'run')} in which the build did not start or finish"
     return f"{counted(states.total(), 'bug')}, of which {news}."

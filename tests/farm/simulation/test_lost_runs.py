@@ -200,7 +200,8 @@ def test_a_night_does_not_pass_if_nobody_is_left_to_make_a_lost_coordinators_run
         night = await _fuzzing_for(175, world, workers=3)
         _lose_the_coordinator_and_its_workers(world)
         await world.start(coordinators=1, workers=0)
-        assert "not made again" in await _why_unjudged(world, night)
+        why = await _why_unjudged(world, night)
+        assert "not made again" in why and "had only planned" in why
 
     world.run(story())
 

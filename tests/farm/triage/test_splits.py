@@ -5,12 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from tests.farm.triage.test_sorting import members, sorted_from
 from winnow.cli.farm import fixes
+from winnow.cli.main import app
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
 from winnow.farm.triage.records import BugEdit, Edited, Entry, Split
@@ -185,6 +187,34 @@ def test_a_duplicate_that_two_bugs_explain_fails_no_night_once_both_are_muted(
     project.save(replace(project.client.status(duplicate), job="tonight", part_of=night))
     entry = project.bug("tonight")
     assert entry.state == "unsorted" and (entry.bug in project.end(night).alarms) == (muted < 2)
+
+
+@pytest.mark.parametrize("kind", ["never searched", "given up", "of two muted bugs", "minimized"])
+def test_a_nights_verdict_counts_each_failure_that_is_muted_with_no_result(
+    project: Project, kind: str
+) -> None:
+    one, other = (project.fail(V1, "a1") for _ in range(2))
+    if kind == "of two muted bugs":
+        project.client.split(one, [other])
+    for job in (one, other):
+        project.client.edit(job, BugEdit(muted="it can wait"))
+    night = project.start(V1, project.recheck(V1))
+    found = project.client.status(one)
+    if kind != "minimized":
+        found = replace(found, state="duplicate", trace="0" * 64, result=None, shape=None)
+    if kind == "given up":
+        found = replace(found, lane="sample", tenure=1, replays=20)
+    project.save(replace(found, job="tonight", part_of=night))
+    verdict = project.end(night)
+    assert not verdict.alarms
+    assert ("up to 1 failure muted by looks alone" in verdict.headline) == (kind != "minimized")
+
+
+def test_the_merge_command_says_why_the_bugs_are_now_muted(project: Project) -> None:
+    muted, other = (project.fail(V1, cause) for cause in ("a1", "b1"))
+    project.client.edit(muted, BugEdit(muted="it can wait"))
+    env = {"WINNOW_URL": project.url, "WINNOW_TOKEN": "a"}
+    assert "it can wait" in CliRunner().invoke(app, ["merge", other, muted], env=env).stdout
 
 
 @pytest.mark.parametrize("step", ["a new build", "a merge that is undone"])

@@ -142,11 +142,14 @@ def merge(
     into: Annotated[str, typer.Argument(metavar="INTO", help="The bug that they become part of.")],
     key: KeyOption = "",
 ) -> None:
-    """Make several bugs one. Later failures of any of them go to it too."""
+    """Make several bugs one. Later failures of any of them go to it too.
+
+    If INTO is muted, they are all muted. Otherwise none of them is.
+    """
     client = connect()
     for bug in bugs:
         merged = client.merge(bug, into, key)
-    finish(describe_bug(merged), merged)
+    finish("\n".join(_describe_record(merged)), merged)
 
 
 @app.command(

@@ -326,6 +326,8 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
     """Why a clean check has not closed a bug, by the rules in `farm/triage/states.py`."""
+    if bug.check and bug.check.verdict == "inconclusive":
+        return bug.check.reason
     if bug.fixed_build and bug.fixed_build.digest == checked.digest:
         return f"the bug has been seen in {bug.back_build or checked}, so it stays open"
     return (

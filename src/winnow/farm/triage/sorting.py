@@ -204,7 +204,13 @@ class Sorter:
             return bug in (member.group, *explaining)
         return self.bug_of(job) == bug
 
-    def possible_bugs_of(self, job: str) -> set[str | None]:
+    def taken_only_for(self, bugs: set[str], jobs: Iterable[str]) -> set[str]:
+        """Those of the failures that have no result, and are taken for no other bug than these."""
+        members = filter(None, map(self._members.get, jobs if bugs else ()))
+        guessed = (each.failure.job for each in members if not each.failure.shape)
+        return {job for job in guessed if self._possible_bugs_of(job) <= bugs}
+
+    def _possible_bugs_of(self, job: str) -> set[str | None]:
         """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
         member = self._members[job]
         jobs = self._explanations.of(member.look_alikes, member.traits)

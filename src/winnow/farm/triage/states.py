@@ -245,6 +245,20 @@ class BugStates:
     def was_split_since(self, bug: str, unix_s: float) -> bool:
         return any(each.unix_s > unix_s for each in self._notes.get(bug, _Notes()).regroupings)
 
+    def may_predate(self, build: Build, bug: Bug) -> bool:
+        """Whether this may be an old version that has been built again, and has a new digest.
+
+        It may if the other builds that were fuzzed under its label are all older than the bug.
+        It is asked as a check is saved, so no bug that was closed earlier opens again.
+        """
+        first, last = bug.first_build, bug.last_build
+        names_a_version = build.label and not build.label.endswith("-dirty")
+        if not (first and last and names_a_version) or build in self._last_night_unix_s:
+            return False
+        fuzzed = {each.build for each in self.stored if bug.is_of(each.target)} - {build}
+        namesakes = (each for each in (*fuzzed, first, last) if each.label == build.label)
+        return max(map(self._current_unix_s, namesakes), default=math.inf) < self._age(first)[0]
+
     def is_shown_in(self, build: Build, bug: str, failures: Sequence[Failure]) -> bool:
         checks = chain(*self._checks_by_pile(bug).values(), self._checks_that_reproduced(failures))
         found_in = (check.checked_build for check, _ in checks if check.verdict == "still-there")
