@@ -174,7 +174,10 @@ def test_as_many_hung_replays_count_against_a_certificate_as_it_can_bear() -> No
     stragglers, replay = Stragglers(), Replay("trace", 0, Subsequence((1,)), True, real_time=True)
     for _ in range(3):
         stragglers.note_answer(replay, Replayed(Attempt("reproduced", "", seconds=2.0)))
-    answers = [stragglers.give_up_on(replay, Place(it, it), ran_s=16) for it in "aabb"]
+    answers = [
+        stragglers.give_up_on(replace(replay, number=number), Place(it, it), ran_s=16)
+        for number, it in enumerate("aabb")
+    ]
     assert [*map(type, answers)] == [Replayed, Replayed, Replayed, type(None)]
 
 

@@ -10,7 +10,7 @@ import pytest
 from bench.farm.standin import StandinPerformer
 from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.schedule import check_answer, check_starts
-from tests.farm.simulation.test_faulty_machines import _machine_at_work, _search
+from tests.farm.simulation.test_faulty_machines import MACHINES, _machine_at_work, _search
 from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE
 from tests.farm.simulation.world import World
 from winnow.farm.messages import Assemble, Audit, Outcome, Replay, Survey, Task, Work
@@ -73,6 +73,43 @@ def test_three_in_five_of_all_the_replays_that_a_certificate_began_have_hit(
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     check_answer(world, _search(world, cores=4), CAUSE)
     assert len(sick) == 2 and 5 / (5 + max(hung.values())) >= 3 / 5
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_the_next_coordinator_gives_no_replay_to_a_machine_on_which_one_was_stopped(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, sick = World(seed), StandinPerformer.perform, set[str]()
+    stopped, hung_again = set[str](), list[str]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        work, machine = task.work, _machine_at_work(world)
+        if isinstance(work, Replay) and work.in_batch and len(sick | {machine}) <= 2:
+            sick.add(machine)
+            hung_again.extend({machine} & stopped)
+            await permit()
+            try:
+                await asyncio.sleep(500)
+            finally:
+                stopped.add(machine)
+        elif stopped:
+            await asyncio.sleep(3)  # so that the search outlasts its coordinator
+        return await honest(self, task, permit)
+
+    async def story() -> str:
+        world.workers += [world.new_worker(host, 4) for host in MACHINES]
+        await world.start(coordinators=1, workers=0)
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: len(stopped) == 2, within_s=300)
+        await asyncio.sleep(1)
+        world.coordinators.pop().machine.is_dead = True
+        await world.start(coordinators=1, workers=0)
+        await world.until(lambda: not world.job(job).is_open, within_s=3000)
+        return job
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    check_answer(world, world.run(story()), CAUSE)
+    assert hung_again == []
 
 
 @pytest.mark.parametrize("kind", [Survey, Replay, Audit, Assemble])

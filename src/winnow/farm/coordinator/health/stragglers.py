@@ -13,7 +13,7 @@ at a time, and two sick ones can hold only three.
 """
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -58,7 +58,12 @@ class Stragglers:
     def __init__(self) -> None:
         self.places: set[Place] = set()  # where one was stopped
         self._judged: list[_Judged] = []
-        self._stopped: Counter[Subsequence] = Counter()
+        self._stopped = defaultdict[str, set[int]](set)  # attempts, by their trace's identity
+
+    def note_stop(self, identity: str, number: int, place: Place) -> None:
+        """Is told of each straggler again from the job's log, also by a later coordinator."""
+        self.places.add(place)
+        self._stopped[identity].add(number)
 
     def note_answer(self, work: Work, outcome: Outcome) -> None:
         if isinstance(work, Replay) and isinstance(outcome, Replayed):
@@ -73,7 +78,7 @@ class Stragglers:
         if ran_s < LEAST_PATIENCE_S or not (isinstance(work, Replay) and work.real_time):
             return None
         kept, voices = work.subsequence, {each.voice for each in (*self.places, place)}
-        if len(voices) > MOST_SICK_MACHINES or self._stopped[kept] >= MOST_OF_ONE_TRACE:
+        if len(voices) > MOST_SICK_MACHINES:
             return None
         inputs, switches, gaps_s = _size_of(kept)
         others = [
@@ -87,10 +92,11 @@ class Stragglers:
         slowest_s = max(each.round_s for each in others) * kept.repeat
         if ran_s < (TIMES_THE_SLOWEST_OF_FEW if are_few else TIMES_THE_SLOWEST) * slowest_s:
             return None
-        self.places.add(place)
-        self._stopped[kept] += 1
+        if len(self._stopped[identity := kept.identity()]) >= MOST_OF_ONE_TRACE:
+            return None
+        self.note_stop(identity, work.number, place)
         why = f"it was stopped after {ran_s:.0f} s, since others took {slowest_s:.1f} s at most"
         stand_in = Attempt(
-            "inconclusive", kept.identity(), reason=why, has_run=False, cause=Reason.OVERDUE
+            "inconclusive", identity, reason=why, has_run=False, cause=Reason.OVERDUE
         )
         return Replayed(stand_in)

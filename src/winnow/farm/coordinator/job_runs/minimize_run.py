@@ -409,6 +409,8 @@ class MinimizeRun(LoggedRun):
                 is_hit = attempt.outcome == "reproduced"
                 self._run_ids.add(attempt.run_id)
                 self._audits.note_outcome(attempt.subsequence, self._makers[number], is_hit=is_hit)
+            case Ended(number, Attempt(cause=Reason.OVERDUE) as attempt) if number in self._makers:
+                self.health.stragglers.note_stop(attempt.subsequence, number, self._makers[number])
             case Sealed(verdict="flaky") if self._audits.discredited:
                 self._forget_doubtful_answers()
             case Reported(certificate):
