@@ -39,6 +39,7 @@ from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.targets.upgrades import upgraded_from
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
@@ -419,6 +420,45 @@ def test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out(tmp_
     tool = {"do": "run", "replica": 0, "command": [str(program)]}
     jump = {"do": "clock-jump", "replica": 0, "by": -600}
     assert verdict_of(run(tmp_path, router(), tool, jump)) == "clean"
+
+
+def _upgraded_to_32_bits(folder: Path) -> Target:
+    """Its helper exits if the time of day is earlier than the time of the file "stamp"."""
+    source = """void _start(void) {
+        int now, status[22] = {0};
+        __asm__ volatile("int $0x80" : "=a"(now) : "a"(106), "b"("stamp"), "c"(status) : "memory");
+        __asm__ volatile("int $0x80" : "=a"(now) : "a"(13), "b"(0));
+        for (;;) __asm__ volatile("int $0x80" : : "a"(now < status[10] ? 1 : 29), "b"(1));
+    }"""
+    program = compiled(folder, "-m32", "-nostdlib", "-static", "-fno-pic", source=source)
+    old = "trap 'touch -d @$(date +%s) stamp; exit' TERM; sleep 999 & wait"
+    return upgraded_from(
+        _beside(router(), ProcessSpec("helper", ("sh", "-c", old))),
+        _beside(router(), ProcessSpec("helper", (str(program),))),
+    )
+
+
+_UPGRADE = {"do": "controller-upgrade", "replica": 0}
+_JUMP = {"do": "clock-jump", "replica": 0, "by": -600}
+
+
+def test_a_32_bit_build_is_not_blamed_for_time_that_was_skipped_before_its_upgrade(
+    tmp_path: Path,
+) -> None:
+    trace = run(tmp_path, _upgraded_to_32_bits(tmp_path), _UPGRADE | {"wait": 3})
+    assert (verdict_of(trace), trace.summary.skipped_s) == ("clean", 0)
+
+
+def test_a_clock_jump_after_an_upgrade_to_a_32_bit_build_gives_no_verdict(tmp_path: Path) -> None:
+    with pytest.raises(ControllerError, match="clock-jump needs"):
+        run(tmp_path, _upgraded_to_32_bits(tmp_path), _UPGRADE, SETTLE, _JUMP)
+
+
+def test_an_upgrade_to_a_32_bit_build_during_a_clock_jump_gives_no_verdict(tmp_path: Path) -> None:
+    target = _upgraded_to_32_bits(tmp_path)
+    assert "could not be shown a clock-jump" in verdict_of(run(tmp_path, target, _JUMP, _UPGRADE))
+    with pytest.raises(ControllerError, match="could not be shown a clock-jump"):
+        run(tmp_path, target, _JUMP | {"by": 600}, _UPGRADE)
 
 
 def test_what_a_script_has_started_ends_with_a_reaper_that_is_killed() -> None:

@@ -297,12 +297,16 @@ class Deployment:
             why = f"{who} was killed because the process by which Winnow runs it was ended"
             raise ControllerError(why, Reason.TESTBED_FAILED)
 
+    def why_unfaithful(self) -> str:
+        """Says how Winnow's switches or its clock have differed from real ones, or is empty."""
+        return self.network.why_unfaithful or self.clock.why_unfaithful()
+
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
         members = (each for each in self.supervisor.members if each.id in self._crashed)
         crashed = {each.own_context.folder: each.log_tail for each in members}
         of_files = self.full_disks.doubt or self.workspace.folders.doubt(crashed)
-        if why := self.proxy.why_to_blame() or self.network.why_unfaithful or of_files:
+        if why := self.proxy.why_to_blame() or self.why_unfaithful() or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def restart_the_crashed(self) -> None:

@@ -368,7 +368,9 @@ class Run:
         master = testbed.network.leading_replica()
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
-        why_unfaithful = testbed.wiring.why_unfaithful() or testbed.network.why_unfaithful
+        if all(each.is_ready for each in testbed.supervisor.members if each.is_wanted):
+            testbed.clock.note_started()
+        why_unfaithful = testbed.wiring.why_unfaithful() or testbed.why_unfaithful()
         if slip := obstacle(Reason.INPUT_FAILED, why_unfaithful):
             settled = Settled(None, unjudged=slip)
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s

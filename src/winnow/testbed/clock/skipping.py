@@ -38,7 +38,7 @@ TIMEKEEPER = Path(__file__).with_name("timekeeper")
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
-_HAS_LEFT_OUT_A_PROGRAM = 9
+_HAS_LEFT_OUT_A_PROGRAM, _BEGIN_A_BUILDS_START, _END_A_BUILDS_START = range(9, 12)
 _ANSWER = struct.Struct("=qqqqqiiq200s200s")
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
@@ -63,7 +63,8 @@ class SkippingClock:
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
         # Whether it has flushed lines or made a rename, as no untraced run could have.
         self.has_helped = self.has_untraced_commands = False
-        self._has_refused_abstract_call = self._has_left_out_a_program = False
+        self._has_refused_abstract_call = self._has_jumped = False
+        self._is_starting_a_build = True
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
         self._listed = self._refused_name = b""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
@@ -231,14 +232,31 @@ class SkippingClock:
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
 
+    def note_upgrade(self) -> None:
+        """Call it before a process starts as another build, whose programs may lack this clock."""
+        self._is_starting_a_build, self._has_jumped = True, any(self._day_shifts_s.values())
+        self._ask_if_it_serves(_BEGIN_A_BUILDS_START)
+
     def note_started(self) -> None:
-        """Only the start-up's programs count, so that a run and its replays get the same answer."""
-        if self.obstacle and self.tracing:
-            self._has_left_out_a_program = self._ask(_HAS_LEFT_OUT_A_PROGRAM, 0, 0, 0, 0, 0)
+        """Only the programs of a build's start count as left out, so that a run and its replays get
+        the same answer.
+        """
+        if self._is_starting_a_build:
+            self._is_starting_a_build = False
+            self._ask_if_it_serves(_END_A_BUILDS_START)
 
     def reaches_all_programs(self) -> bool:
         """Whether every program has been given this clock, as a 32-bit one cannot be."""
-        return bool(self.tracing) and not self._has_left_out_a_program
+        return bool(self.tracing) and not self._ask_if_it_serves(_HAS_LEFT_OUT_A_PROGRAM)
+
+    def why_unfaithful(self) -> str:
+        """Says so if a build has started that cannot see a jump of its time of day."""
+        if self._has_jumped and self._ask_if_it_serves(_HAS_LEFT_OUT_A_PROGRAM):
+            return f"the new build could not be shown a clock-jump: {self.obstacle}"
+        return ""
+
+    def _ask_if_it_serves(self, kind: int) -> bool:
+        return bool(self._timekeeper) and self._has_adopted and self._ask(kind, 0, 0, 0, 0, 0)
 
     def shift_time_of_day(self, owners: Iterable[Hashable], by_s: float | None) -> bool:
         """Makes the time of day of these processes jump, or with None sets it right again. Returns
@@ -253,7 +271,7 @@ class SkippingClock:
             )
             if shift_s != before_s:
                 self._ask(_SHIFT_TIME_OF_DAY, 0, self._pace_of(owner), 0, round(1e9 * shift_s), 0)
-                has_changed = True
+                has_changed = self._has_jumped = True
         return has_changed
 
     def expect_refused_writes(self, owner: Hashable) -> None:

@@ -50,6 +50,7 @@ class Machine:
         around = self.main.around
         is_of_all = len(self.named(process)) == len(around.wiring.processes)
         self._workspace.folders.note_upgrade(around.poller, is_of_all=is_of_all)
+        around.clock.note_upgrade()
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

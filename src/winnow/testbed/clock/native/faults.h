@@ -7,7 +7,8 @@
 void shift_time_of_day(int pace, int64_t ahead_ns);
 
 /* hand_over.c */
-extern bool has_left_out_a_program; /* which reads the machine's time of day, whatever is set */
+extern bool is_starting_a_build;    /* from the run's start or an upgrade, until all has come up */
+extern bool has_left_out_a_program; /* of such a start. It goes by the machine's time of day */
 
 /* disks.c */
 void expect_refused_writes(int pace);

@@ -25,7 +25,7 @@ __asm__(".pushsection .rodata\n"
         "stand_in_end: .zero 8\n"
         ".popsection");
 
-bool has_left_out_a_program;
+bool is_starting_a_build = true, has_left_out_a_program;
 static long clock_gettime_offset; /* in the kernel's vDSO, which is the same in every process */
 
 bool find_kernels_clock(void)
@@ -84,7 +84,7 @@ static void swap_vdso(struct thread *thread, long lead_address)
     long pace_address = lead_address + offsetof(struct shared_clock, paces[thread->pace]);
     if (page < 0 || !entry || lead_address < 0) {
         stop_skipping(thread->process, "could not be given the shared clock");
-        has_left_out_a_program = true;
+        has_left_out_a_program |= is_starting_a_build;
         /* The lead is now final, so a copy of it will do. */
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
         pace_address = 0;
@@ -117,8 +117,9 @@ void continue_hand_over(struct thread *thread)
         thread->first_instruction = ptrace(PTRACE_PEEKTEXT, thread->id, now.rip, 0);
         if (errno || now.cs != CODE_SEGMENT_OF_64_BITS) {
             if (errno != ESRCH) { /* which says only that it has been killed */
-                stop_skipping(thread->process, "is no 64-bit program, or may not be read");
-                has_left_out_a_program = true;
+                (is_starting_a_build ? go_by_the_machine : stop_skipping)(
+                    thread->process, "is no 64-bit program, or may not be read");
+                has_left_out_a_program |= is_starting_a_build;
             }
             thread->hand_over_step = 0;
             break;

@@ -38,7 +38,7 @@ struct request {
     enum {
         ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME,
         SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE, ADOPT_AND_FLUSH_LINES,
-        HAS_LEFT_OUT_A_PROGRAM,
+        HAS_LEFT_OUT_A_PROGRAM, BEGIN_A_BUILDS_START, END_A_BUILDS_START,
     } kind;
     int process, pace, percent; /* for the kinds that let no time pass */
     int64_t longest_ns;         /* on the controller's clock; or the shift of the time of day */
@@ -244,6 +244,8 @@ static int serve(void)
             shift_time_of_day(request.pace % PACE_COUNT, request.longest_ns);
         else if (request.kind == HAS_LEFT_OUT_A_PROGRAM)
             answer.is_yes = has_left_out_a_program;
+        else if (request.kind == BEGIN_A_BUILDS_START || request.kind == END_A_BUILDS_START)
+            is_starting_a_build = request.kind == BEGIN_A_BUILDS_START;
         else if (request.kind == EXPECT_REFUSED_WRITES)
             expect_refused_writes(request.pace % PACE_COUNT);
         else if (request.kind == TAKE_REFUSED_WRITE)
