@@ -121,6 +121,9 @@ class Referee:
         if self._proven_s == inf or self.unproven_voters():
             self._proven_s = self._sound_s
         self._network.give_up_frames()
+        for member in self._deployment.supervisor.members if self._readers_of_logs else ():
+            for log in member.logs:
+                log.look_for_a_writer()
         if self._times_outages:
             self.outages.note_sound()
         if self._seeks_real_leaks:
@@ -188,13 +191,13 @@ class Referee:
         return deployment.why_blind or deployment.judge.why_blind or doubt
 
     def _missing_logs(self) -> list[str]:
-        """The `logs` that an invariant should have searched, and that no replica has ever had."""
+        """The `logs` that an invariant should have searched, and that no replica has ever used."""
         found: dict[tuple[str, str], bool] = {}
         for member in self._deployment.supervisor.members if self._readers_of_logs else ():
             for path, log in zip(member.spec.logs, member.logs, strict=False):
                 key = member.id.name, path
-                found[key] = found.get(key, False) or log.has_existed
-        return [path for (_, path), has_existed in found.items() if not has_existed]
+                found[key] = found.get(key, False) or log.is_in_use
+        return [path for (_, path), is_in_use in found.items() if not is_in_use]
 
     @property
     def _seeks_real_leaks(self) -> bool:
@@ -214,7 +217,7 @@ class Referee:
         ]
         idle += (
             f"`{self._readers_of_logs[0]}` could not search the log {path}, which was never made "
-            "(mend `logs`, or make the file in `prepare`)"
+            "or opened in this run (mend `logs`, or `touch` the file in `prepare`)"
             for path in self._missing_logs()
         )
         return idle + deployment.log_watch.warnings

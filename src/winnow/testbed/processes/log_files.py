@@ -17,7 +17,7 @@ import regex  # type: ignore[import-untyped]
 
 from winnow.testbed.processes.log_copy import LogCopy
 from winnow.testbed.processes.log_rotation import RotatedFiles, TextSum
-from winnow.testbed.processes.log_writers import RewriteWatch
+from winnow.testbed.processes.log_writers import RewriteWatch, is_open_for_writing
 
 # A line may hold a whole stack, or a whole table. Where many lines are kept, each is shortened.
 _MAX_LINE_BYTES = 64 << 10
@@ -142,6 +142,10 @@ class _Tripwire:
         return os.read(self._reading_end, 1) != b"\0"
 
 
+def _version_of(file: os.stat_result) -> tuple[int, int, int]:
+    return file.st_ino, file.st_size, file.st_mtime_ns
+
+
 class LogFile:
     """Follows a log file as `tail -F` does. It need not exist yet, and may be emptied,
     overwritten or rotated.
@@ -172,6 +176,7 @@ class LogFile:
         self._modified_ns = 0
         self._rewriting = RewriteWatch()
         self.has_existed = False
+        self._as_shipped: os.stat_result | None = None  # while nothing shows that the run uses it
 
     def read(self, is_last: bool = False) -> None:
         """Hands on the new lines. With `is_last`, none is left for a later look to find."""
@@ -181,12 +186,25 @@ class LogFile:
         with suppress(OSError):
             named = self._path.stat()
             self.has_existed |= not stat.S_ISDIR(named.st_mode)
+            if self._as_shipped and _version_of(named) != _version_of(self._as_shipped):
+                self._as_shipped = None
             if is_new := self._is_another_file(named) and stat.S_ISREG(named.st_mode):
                 self._turn_to(self._path.open("rb", buffering=0))
                 self._drain(is_last)
             if self._stream and (is_new or is_last or self._rotated.unreadable):
                 newest = os.fstat(self._stream.fileno())
                 self._rotated.search_copies(self._path, newest, self._read_late)
+
+    @property
+    def is_in_use(self) -> bool:
+        """A file that came with the build may be left over from where the log used to be. So it
+        counts only once it has changed, or `look_for_a_writer` has found one.
+        """
+        return self.has_existed and not self._as_shipped
+
+    def look_for_a_writer(self) -> None:
+        if self._as_shipped and is_open_for_writing(self._as_shipped):
+            self._as_shipped = None
 
     @property
     def has_lost_lines(self) -> bool:
@@ -246,6 +264,7 @@ class LogFile:
         with suppress(OSError):  # an overlay now makes its copy, on which the tripwire must lie
             if self._path.is_file():
                 self._path.open("ab").close()
+                self._as_shipped = self._path.stat()
         with suppress(OSError):
             self._rotated.pass_over(self._path)
         self.read()

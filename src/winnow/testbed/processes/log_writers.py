@@ -73,6 +73,10 @@ class RewriteWatch:
         return unsure_bytes
 
 
+def is_open_for_writing(file: os.stat_result) -> bool:
+    return bool(_offsets_in(file, appends=True) or _offsets_in(file))
+
+
 def _offsets_in(
     file: os.stat_result, among: list[Path] | None = None, *, appends: bool = False
 ) -> dict[Path, int]:
