@@ -868,6 +868,9 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An upgrade's links were blamed on a build, and excused another's crash](bugs/an-upgrades-links-were-blamed.md)
 - [Images lost the shared clock, and a clock's jump did nothing](bugs/images-lost-the-shared-clock.md)
 - [A handler for any class of a program's own hid a dead main thread](bugs/any-unknown-handler-hid-a-dead-main-thread.md)
+- [Images shared System V IPC](bugs/images-shared-system-v-ipc.md)
+- [An upgrade to a 32-bit build lost the clock](bugs/an-upgrade-to-32-bits-lost-the-clock.md)
+- [A leftover file hid that a log had moved](bugs/a-leftover-log-hid-a-moved-one.md)
 - [Links without ARP gave routers wrong verdicts](bugs/links-without-arp-gave-wrong-verdicts.md)
 - [Any multicast excused a failure beside a UDP server](bugs/any-multicast-excused-a-failure.md)
 - [An early call to a peer was refused](bugs/an-early-call-to-a-peer-was-refused.md)

@@ -6,6 +6,6 @@
 
 **Cause.** Its `/etc/hosts` had addresses that the machines get only with a fixed port. It had no IPC namespace.
 
-**Fix.** Without such addresses the names lead to loopback, where each process finds all the run's ports. An IPC namespace for each start [was undone](images-lost-the-shared-clock.md), so that half is open.
+**Fix.** Without such addresses the names lead to loopback, where each process finds all the run's ports. An IPC namespace for each start [was undone](images-lost-the-shared-clock.md), and [came back later](images-shared-system-v-ipc.md).
 
-**Test.** `test_a_process_in_an_image_finds_its_host_names`. `test_a_process_in_an_image_has_its_own_ipc` is expected to fail.
+**Test.** `test_a_process_in_an_image_finds_its_host_names`.

@@ -10,6 +10,6 @@
 
 **What failed.** At first any later program counted too. An independent attempt to break that fix ran a short 32-bit tool at each port event, and `fuzz` stopped at a jump that it had drawn itself: `test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out`.
 
-**Cost.** Images share System V IPC and message queues with the computer, as at 8c64a323. To have both, the clock would have to be a file that every program can open, whatever its root and its user. There was no time to make and check that change for all programs.
+**Cost.** Images share System V IPC and message queues with the computer, as at 8c64a323. To have both, the clock would have to be a file that every program can open, whatever its root and its user. [That was done later](images-shared-system-v-ipc.md), for runs with images.
 
 **Test.** `test_a_process_in_an_image_has_its_idle_time_skipped_and_sees_its_clock_jump`, `test_a_clock_jump_that_a_program_cannot_see_gives_no_verdict_and_is_not_drawn`.

@@ -325,6 +325,25 @@ def _in_an_image(made: Path, folder: Path, script: str) -> Target:
     return _loaded(folder)
 
 
+@pytest.mark.parametrize(
+    ("script", "idle"),
+    [
+        ("log = open('/moved.log', 'a')", ("never",)),
+        ("log = open('/keys/private', 'a')", ()),
+        ("with open('/keys/private', 'a') as log: log.write('up')", ()),
+        ("os.utime('/keys/private')", ()),
+    ],
+    ids=["moved", "held open", "written", "touched"],
+)
+def test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_it(
+    made: Path, tmp_path: Path, script: str, idle: tuple[str, ...]
+) -> None:
+    target = _in_an_image(made, tmp_path, script)
+    check = replace(target.check, invariants=("crash",), never=("BUG",))
+    target = replace(target, logs=("/keys/private",), check=check)
+    assert run(tmp_path, target, {"do": "settle"}).summary.idle_invariants == idle
+
+
 def test_a_process_in_an_image_finds_its_host_names(made: Path, tmp_path: Path) -> None:
     script = """for name in socket.gethostname(), os.environ['HOSTNAME'], 'controller':
     socket.create_server((name, 0)).close()
@@ -332,7 +351,6 @@ print('said found')"""
     assert _said(run(tmp_path, _in_an_image(made, tmp_path, script), {"do": "settle"})) == ["found"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared clock is a segment")
 def test_a_process_in_an_image_has_its_own_ipc(made: Path, tmp_path: Path) -> None:
     target = _in_an_image(made, tmp_path, "print('said', os.readlink('/proc/self/ns/ipc'))")
     (its_ipc,) = _said(run(tmp_path, target, {"do": "settle"}))

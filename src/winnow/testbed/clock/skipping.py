@@ -82,12 +82,13 @@ class SkippingClock:
         sets_speeds: bool = False,
         has_private_networks: bool = False,
         notes_opened_files: bool = False,
+        file: Path | None = None,
     ) -> None:
         """Starts the timekeeper, the program that skips the controller's idle time. It is not
         started if it would neither skip time, nor change any clock's speed, nor note any file.
 
         It is told `winnows_ports`, so that it does not take a connection to one of them for one
-        that leads outside the run.
+        that leads outside the run. It keeps the clock in `file`, or else in System V memory.
         """
         self._is_real_time = real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
         if self._is_real_time and not (sets_speeds or notes_opened_files):
@@ -106,6 +107,7 @@ class SkippingClock:
                         self._uptime,
                         networks,
                         LINE_BUFFERS,
+                        file or "",
                         *map(str, winnows_ports),
                     ],
                     stdin=self._far_end.fileno(),

@@ -36,6 +36,7 @@ _PR_SET_PTRACER = 0x59616D61
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
+_NEW_IPC, _QUEUES = 0x8000000, b"/dev/mqueue"
 _F_SETFL, _F_SETOWN, _F_SETSIG = 4, 8, 10
 _CAP_NET_ADMIN, _NS_GET_USERNS = 1 << 12, 0xB701
 _MODES_FILE = "/.winnow-modes"
@@ -124,8 +125,7 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
     folder stays outside until the end, and the mounts' sources are reached through that.
     """
     sources = [os.path.realpath(each)[1:] for each in mounts[1::2]]
-    # It keeps the machine's System V IPC, since the timekeeper's clock is a segment there.
-    _check(libc.unshare(_NEW_MOUNTS))
+    _check(libc.unshare(_NEW_MOUNTS | _NEW_IPC))
     os.chdir("/")
     os.chroot(root)
     _set_images_modes()
@@ -139,6 +139,8 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
         if not is_folder:
             os.close(os.open(place, os.O_CREAT))
         _check(libc.mount(source, place, None, ctypes.c_ulong(_BIND_WITH_ALL_BELOW), None))
+    if os.path.isdir(_QUEUES):  # noqa: PTH112
+        _check(libc.mount(b"mqueue", _QUEUES, b"mqueue", ctypes.c_ulong(0), None))
     for each in (b"/tmp", folder):
         os.makedirs(each, exist_ok=True)  # noqa: PTH103
     os.chdir(folder)

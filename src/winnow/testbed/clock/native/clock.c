@@ -2,6 +2,8 @@
 #include "faults.h"
 #include "timekeeper.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 #include <sys/sysinfo.h>
@@ -9,22 +11,37 @@
 
 char why_not_skipping[200];
 int lead_memory;
+char clock_path[PATH_MAX / 2];
 volatile int64_t *lead_ns;
 bool has_changed_a_pace, is_spoilt;
 volatile struct shared_clock *shared;
 
 /* System V memory is attached by a number. So a process needs no path to it and no descriptor, and
  * may have changed its root folder or its user. */
-bool make_clock(void)
+static void *make_segment(void)
 {
     lead_memory = shmget(IPC_PRIVATE, sizeof *shared, IPC_CREAT | 0644);
-    if (lead_memory < 0)
-        return false;
-    shared = shmat(lead_memory, NULL, 0);
-    lead_ns = &shared->lead_ns;
+    void *segment = shmat(lead_memory, NULL, 0);
     shmctl(lead_memory, IPC_RMID, NULL); /* it lasts for as long as anyone has it attached */
-    if (shared == (void *)-1)
+    return segment;
+}
+
+/* A process in an image has System V memory of its own, where that number means nothing. But it
+ * always has the run's folder, since it lacks the rights to change its root. */
+static void *make_file(void)
+{
+    int file = open(clock_path, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    if (file < 0 || posix_fallocate(file, 0, sizeof *shared)) /* or a full disk would mean SIGBUS */
+        return MAP_FAILED;
+    return mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+}
+
+bool make_clock(void)
+{
+    shared = *clock_path ? make_file() : make_segment();
+    if (shared == MAP_FAILED)
         return false;
+    lead_ns = &shared->lead_ns;
     shared->first_skip_s = NEVER;
     return true;
 }

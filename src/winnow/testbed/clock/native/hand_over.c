@@ -1,13 +1,15 @@
 /* Gives a new program the stand-in vDSO, between its exec and its first instruction.
  *
  * The program is made to call mmap, for the stand-in's page and that of detours.c, and shmat, for
- * the lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Last, it is
- * made to give up the processor's counter (counter.c). Each step is taken when the thread next
- * stops, so that other threads never have to wait for this one.
+ * the lead. If that is in a file, it calls open, mmap and close instead. Then the address of the vDSO
+ * is changed in the auxiliary vector on its stack. Last, it is made to give up the processor's
+ * counter (counter.c). Each step is taken when the thread next stops, so that other threads never
+ * have to wait for this one.
  */
 #include "faults.h"
 
 #include <elf.h>
+#include <fcntl.h>
 #include <stddef.h>
 #include <string.h>
 #include <sys/auxv.h>
@@ -105,8 +107,8 @@ static void swap_vdso(struct thread *thread, long lead_address)
 /* The thread has stopped at the start or the end of a system call. */
 void continue_hand_over(struct thread *thread)
 {
-    enum { AFTER_EXEC = 1, BEFORE_MMAP, AFTER_MMAP, BEFORE_SHMAT, AFTER_SHMAT, BEFORE_PRCTL,
-           AFTER_PRCTL };
+    enum { AFTER_EXEC = 1, BEFORE_MMAP, AFTER_MMAP, BEFORE_OPEN, AFTER_OPEN, BEFORE_ATTACHING,
+           AFTER_ATTACHING, BEFORE_CLOSE, AFTER_CLOSE, BEFORE_PRCTL, AFTER_PRCTL };
     registers now;
     if (ptrace(PTRACE_GETREGS, thread->id, 0, &now))
         return;
@@ -131,10 +133,26 @@ void continue_hand_over(struct thread *thread)
         break;
     case AFTER_MMAP:
         thread->vdso_address = now.rax;
-        make_it_call(thread, SYS_shmat, (long[6]){lead_memory, 0, SHM_RDONLY});
+        if (*clock_path) { /* the page is free until the stand-in is written there */
+            write_code(thread, now.rax, clock_path, strlen(clock_path) + 1);
+            make_it_call(thread, SYS_openat, (long[6]){AT_FDCWD, now.rax, O_RDONLY | O_CLOEXEC});
+        } else {
+            thread->hand_over_step = BEFORE_ATTACHING;
+            make_it_call(thread, SYS_shmat, (long[6]){lead_memory, 0, SHM_RDONLY});
+        }
         break;
-    case AFTER_SHMAT:
+    case AFTER_OPEN:
+        make_it_call(thread, SYS_mmap, (long[6]){0, sizeof *shared, PROT_READ, MAP_SHARED, now.rax});
+        break;
+    case AFTER_ATTACHING:
         swap_vdso(thread, now.rax);
+        if (*clock_path) {
+            make_it_call(thread, SYS_close, (long[6]){*argument(&now, 4)});
+            break;
+        }
+        /* falls through */
+    case AFTER_CLOSE:
+        thread->hand_over_step = BEFORE_PRCTL;
         long counter = may_skip ? PR_TSC_SIGSEGV : PR_TSC_ENABLE;
         make_it_call(thread, SYS_prctl, (long[6]){PR_SET_TSC, counter});
         break;

@@ -1,11 +1,11 @@
 /* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
  *
- *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared LINE_BUFFERS PORT...
+ *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared LINE_BUFFERS CLOCK_FILE PORT...
  *                                         standard input is a socket to Winnow, whose these are
  *     timekeeper filter MODE              prints the seccomp filter for a traced command
  *
  * MODE is "skip", or "pace" for a run in which nothing will be skipped. With "+files" after it, the
- * files that the run opens are listed.
+ * files that the run opens are listed. CLOCK_FILE is empty unless the run has images (see clock.c).
  *
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
@@ -215,7 +215,8 @@ static const char *prepare(void)
         return "signalfd or pidfd_getfd is not allowed here (they take Linux 5.6)";
     close(copy);
     if (!make_clock())
-        return "this machine gives no System V shared memory";
+        return *clock_path ? "the clock's file cannot be made in the run's folder"
+                           : "this machine gives no System V shared memory";
     if (!make_marker())
         return "memfd_create is not allowed here";
     if (!find_kernels_clock())
@@ -272,12 +273,13 @@ int main(int count, char **words)
 {
     may_skip = count >= 3 && strstr(words[2], "skip");
     notes_files = count >= 3 && strstr(words[2], "+files");
-    if (count >= 7 && !strcmp(words[1], "serve")) {
+    if (count >= 8 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[3]);
         stand_in_path = words[4];
         has_private_networks = !strcmp(words[5], "private");
         line_buffers_path = words[6];
-        for (int at = 7; at < count; at++)
+        snprintf(clock_path, sizeof clock_path, "%s", words[7]);
+        for (int at = 8; at < count; at++)
             is_winnows_port[(uint16_t)atoi(words[at])] = true;
         return serve();
     }

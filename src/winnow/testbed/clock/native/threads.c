@@ -127,7 +127,7 @@ static void begin_call(struct thread *thread)
 {
     registers call;
     long result;
-    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
+    if (thread->hand_over_step || ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
     note_opened_file(thread, &call);
     if (thread->bed.is_private && may_wait_on_a_shared_futex(&call))

@@ -156,6 +156,7 @@ extern bool has_helped; /* as with a rename, so the run would end otherwise if n
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
 extern int lead_memory;            /* the id of the shared memory that holds the lead */
+extern char clock_path[PATH_MAX / 2]; /* if it is not empty, this file holds the lead instead */
 extern volatile struct shared_clock *shared;
 extern volatile int64_t *lead_ns;
 extern bool has_changed_a_pace;

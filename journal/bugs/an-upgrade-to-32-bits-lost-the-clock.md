@@ -1,0 +1,13 @@
+# An upgrade to a 32-bit build lost the clock
+
+**How it showed.** A correct 32-bit build crashed right after its upgrade, since its time of day had gone back by all that was skipped before. And a `clock-jump` after such an upgrade did nothing, so a build that cannot bear one passed.
+
+**Found by.** A lead of an independent check of the testbed, reproduced at 6ab5cabb.
+
+**Cause.** A 32-bit program cannot be given the shared clock. [Only those of the start-up counted](images-lost-the-shared-clock.md), and none spoilt a run in which time had been skipped.
+
+**Fix.** An upgrade is a start too, until its processes are ready and the network has settled. If a program of a start goes by the machine's clock after time has been skipped, the run is made again in real time. A jump that such a build cannot see gives no verdict, whether it came before the upgrade or after it.
+
+**Cost.** `fuzz --upgrade-from` a 64-bit build to a 32-bit one needs `--real-time`, and says so. A 32-bit tool that runs outside any start still reads the machine's clock unnoticed, since to count it took the verdict from correct controllers.
+
+**Test.** `test_a_32_bit_build_is_not_blamed_for_time_that_was_skipped_before_its_upgrade` and the two after it.
