@@ -10,6 +10,6 @@
 
 **Cost.** Routers that rely on proxy ARP get no verdict.
 
-**Still open.** `ip link set eth1 arp off` changes nothing on such a link, so the kernel gives no sign of it, and the router passes: `test_a_router_that_switches_arp_off_does_not_pass`. ARP could stay on with a permanent entry for each neighbour, but the kernel drops those when a router shuts its interface. There was no time to try that.
+**A second fix.** `ip link set eth1 arp off` changed nothing on such a link, so that router passed. And after `arp on`, nobody answered a correct one. ARP is now on at the router's end, with a permanent entry for each neighbour, which Winnow makes again whenever the kernel has dropped it. A port with ARP off gives no verdict. It is no violation, since static entries would make it work.
 
-**Test.** `test_a_router_that_sets_its_own_mac_address_still_reaches_its_neighbour`, the case "no gateway" of `test_forwarding_that_the_main_table_does_not_show_gives_no_verdict`.
+**Test.** `test_a_router_that_changes_its_interface_still_reaches_its_neighbour`, `test_a_router_that_switches_arp_off_does_not_pass`, the case "no gateway" of `test_forwarding_that_the_main_table_does_not_show_gives_no_verdict`.

@@ -88,6 +88,7 @@ def test_a_reboot_forgets_the_routes_and_a_crash_does_not(tmp_path: Path) -> Non
     [
         ("SOCK_RAW, 89", "'224.0.0.5', 0", "IP protocol 89 to 224.0.0.5"),
         ("SOCK_DGRAM", "'{{ links[0].neighbour_address }}', 520", r"a packet to 100.64.1.\d:520"),
+        ("SOCK_DGRAM", "'192.0.2.9', 520", "an ARP request for 192.0.2.9"),
     ],
 )
 def test_a_protocol_that_winnow_does_not_carry_gives_no_verdict(
@@ -118,15 +119,27 @@ def test_a_route_with_no_gateway_that_no_host_is_reached_by_costs_no_verdict(
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Winnow has switched it off already")
 def test_a_router_that_switches_arp_off_does_not_pass(tmp_path: Path) -> None:
     script = f"{ROUTE}; ip link set eth1 arp off"
-    assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending != "clean"
+    summary = run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
+    assert "router 1 has ARP switched off" in summary.unjudged
 
 
-def test_a_router_that_sets_its_own_mac_address_still_reaches_its_neighbour(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ip link set eth1 address 02:00:00:00:00:0{{ switch }}",
+        "ip link set eth1 arp on",
+        "ip link set eth1 down; ip link set eth1 up",
+        "ip neighbour flush dev eth1 nud all",
+    ],
+    ids=["its MAC address", "ARP on", "down and up", "its neighbours"],
+)
+def test_a_router_that_changes_its_interface_still_reaches_its_neighbour(
+    tmp_path: Path, change: str
+) -> None:
     serves = f"{sys.executable} -c 'from socket import *; create_server((\"\", 179)).accept()'"
-    script = f"ip link set eth1 address 02:00:00:00:00:0{{{{ switch }}}}; {serves}"
+    script = f"{change}; {serves}"
     ports = 'ports.bgp = { port = 179, framing = "opaque" }\n[check]'
     calls = (
         f"{sys.executable} -c 'import socket; socket.create_connection((\"100.64.1.3\", 179), 4)'"
@@ -134,7 +147,7 @@ def test_a_router_that_sets_its_own_mac_address_still_reaches_its_neighbour(tmp_
     summary = run(
         tmp_path, TARGET.replace("[check]", ports) % (script, ONLY_CRASHES), shell(1, calls)
     )
-    assert (summary.inputs, summary.failed_inputs) == (1, ())
+    assert (summary.inputs, summary.failed_inputs, summary.warnings) == (1, (), ())
 
 
 @pytest.mark.parametrize(

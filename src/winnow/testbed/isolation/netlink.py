@@ -27,6 +27,8 @@ _REQUEST, _ACKNOWLEDGE, _DUMP, _CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
 _DELETE_ADDRESS, _GET_ROUTE, _GET_RULE = 21, 26, 34
+_NEW_NEIGHBOUR, _GET_NEIGHBOUR, _REPLACE, _PERMANENT, _NEIGHBOURS_MAC = 28, 30, 0x100, 0x80, 2
+_NEIGHBOUR = struct.Struct("=B3xiH2x")  # the family, the interface and the state
 _DELETE_LINK, _GATEWAY, _MASTER, _GROUP, _CABLES = 17, 5, 10, 27, 1
 _NAME, _LINK_INFO, _NAMESPACE, _KIND, _DATA, _PEER = 3, 18, 28, 1, 2, 1
 _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 2, 1, 4
@@ -38,7 +40,7 @@ _GET_NEXT_HOP, _OBJECTS_ID, _OBJECTS_GROUP, _OBJECTS_INTERFACE = 106, 1, 2, 5
 _GET_SETTINGS, _SETTINGS_OF, _IGNORES_LINKDOWN, _ALL_INTERFACES = 82, 1, 6, 0xFFFFFFFF
 _FORWARDS, _OBJECTS_GATEWAY = 2, 6
 SHARED_MAC = bytes.fromhex("02574e4e5700")
-_NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS = 0x1 | 0x40 | 1 << 31
+_NEWS_OF_LINKS_NEIGHBOURS_AND_ROUTES = 0x1 | 0x4 | 0x40 | 1 << 31
 _ROUTE = struct.Struct("=xBxxBBxBI")  # the prefix's length, the table, the author, the kind, flags
 _NEXT_HOP = struct.Struct("=HBxi")  # its length, its flags and its interface
 _TYPE_OF_SERVICE_AT = 3  # in a route
@@ -62,6 +64,12 @@ class NextHop(NamedTuple):
     route: tuple[int, int, int]  # by its prefix, the prefix's length and its metric
     interface: int
     gateway: str  # or "" if it has none
+
+
+class Neighbour(NamedTuple):
+    interface: int
+    host: str
+    mac: bytes
 
 
 def _ask(kernel: socket.socket, kind: int, flags: int, body: bytes) -> list[bytes]:
@@ -99,14 +107,14 @@ def take_down(kernel: socket.socket, index: int) -> None:
     _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, struct.pack("=4xiII", index, 0, _UP))
 
 
-def free_of_timers(kernel: socket.socket, index: int) -> None:
+def free_of_timers(kernel: socket.socket, index: int, *, has_arp: bool) -> None:
     """Keeps one end of a link that will fail from waiting for the kernel's timers, which run in
     real time. It needs no ARP if both ends have one MAC address, and gets no IPv6 address. While it
     has no carrier, a call fails at once, where it would otherwise repeat its SYN.
     """
     of_ipv4 = _attribute(_IPV4_SETTINGS, _attribute(_IGNORE_ROUTES_WITH_LINKDOWN, 1))
     of_ipv6 = _attribute(_IPV6_ADDRESS_MODE, bytes([_NO_OWN_ADDRESS]))
-    end = _link(index, _NO_ARP) + _attribute(_MAC, SHARED_MAC)
+    end = _link(index, 0 if has_arp else _NO_ARP) + _attribute(_MAC, SHARED_MAC)
     for family, settings in ((socket.AF_INET, of_ipv4), (socket.AF_INET6, of_ipv6)):
         try:
             of_family = _attribute(_OF_FAMILIES, _attribute(family, settings))
@@ -149,7 +157,7 @@ def set_peer(kernel: socket.socket, index: int, own: str, peer: str, exists: boo
 
 def subscribe_to_routes(kernel: socket.socket) -> None:
     """Makes the socket readable whenever the IPv4 routes of its namespace may have changed."""
-    kernel.bind((0, _NEWS_OF_LINKS_ROUTES_AND_NEXT_HOPS))
+    kernel.bind((0, _NEWS_OF_LINKS_NEIGHBOURS_AND_ROUTES))
 
 
 def _all_routes(kernel: socket.socket) -> list[bytes]:
@@ -226,6 +234,30 @@ def mac_addresses(kernel: socket.socket) -> dict[int, bytes]:
 
 def set_mac_address(kernel: socket.socket, index: int, mac: bytes) -> None:
     _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, _link(index) + _attribute(_MAC, mac))
+
+
+def fixed_neighbours(kernel: socket.socket) -> set[Neighbour]:
+    found = set()
+    for entry in _ask(kernel, _GET_NEIGHBOUR, _DUMP, _NEIGHBOUR.pack(socket.AF_INET, 0, 0)):
+        _, index, state = _NEIGHBOUR.unpack_from(entry)
+        details = _attributes_in(entry[_NEIGHBOUR.size :])
+        if state & _PERMANENT:
+            host = socket.inet_ntoa(details[_DESTINATION])
+            found.add(Neighbour(index, host, details.get(_NEIGHBOURS_MAC, b"")))
+    return found
+
+
+def fix_neighbour(kernel: socket.socket, neighbour: Neighbour) -> None:
+    """Tells the kernel a MAC address, so that it never asks for that by ARP."""
+    body = _NEIGHBOUR.pack(socket.AF_INET, neighbour.interface, _PERMANENT)
+    body += _attribute(_DESTINATION, socket.inet_aton(neighbour.host))
+    body += _attribute(_NEIGHBOURS_MAC, neighbour.mac)
+    _ask(kernel, _NEW_NEIGHBOUR, _ACKNOWLEDGE | _CREATE | _REPLACE, body)
+
+
+def live_interfaces_without_arp(kernel: socket.socket) -> set[int]:
+    links = flags_of_interfaces(kernel).items()
+    return {index for index, flags in links if flags & _UP and flags & _NO_ARP}
 
 
 def flags_of_interfaces(kernel: socket.socket) -> dict[int, int]:

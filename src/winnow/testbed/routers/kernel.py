@@ -57,6 +57,7 @@ class RouterKernel:
         self._hosts: Mapping[int, str] = {}
         self._macs = {_FIRST_INDEX + port: netlink.SHARED_MAC for port in self._carriers}
         self._add_interfaces()
+        self.stand_in_for_arp()
         netlink.subscribe_to_routes(self.news)
 
     def _add_interfaces(self) -> None:
@@ -65,8 +66,8 @@ class RouterKernel:
             for end in self.plan.ends:
                 index = _FIRST_INDEX + end.port
                 netlink.add_cable(self._near, index, end.interface, far_namespace)
-                for side in (self._near, self._far):
-                    netlink.free_of_timers(side, index)
+                netlink.free_of_timers(self._near, index, has_arp=True)
+                netlink.free_of_timers(self._far, index, has_arp=False)
                 netlink.bring_up(self._near, index)
         finally:
             os.close(far_namespace)
@@ -88,6 +89,8 @@ class RouterKernel:
         for ones, others, exists in ((before, hosts, False), (hosts, before, True)):
             for port, host in sorted(ones.items() - others.items()):
                 netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
+        if hosts != before:
+            self.stand_in_for_arp()
 
     def reboot(self) -> None:
         """Gives the router a new namespace, so that nothing is left of what its processes have
@@ -115,6 +118,9 @@ class RouterKernel:
             for it in netlink.interfaces_that_do_not_forward(self._near)
         ):
             return "forwarding switched off"
+        without_arp = netlink.live_interfaces_without_arp(self._near)
+        if any(_FIRST_INDEX + port in without_arp for port in self._neighbours):
+            return "ARP switched off"
         devices = (
             f"the {kind} interface {name}"
             for index, name, kind in netlink.live_interfaces(self._near)
@@ -125,8 +131,8 @@ class RouterKernel:
 
     def _odd_next_hops(self, hosts: Collection[str]) -> Iterator[str]:
         """On a real link, these work only if somebody answers ARP for another's address."""
-        routers = {it.port: it.neighbour_address for it in self.plan.links}
-        neighbours, unaddressed = {**self._hosts, **routers}, set()
+        routers = {it.port for it in self.plan.links}
+        neighbours, unaddressed = self._neighbours, set()
         for route, index, gateway in netlink.next_hops(self._near):
             if gateway and neighbours.get(index - _FIRST_INDEX, gateway) != gateway:
                 yield f"a route by {gateway}, which is not the far end of its link"
@@ -138,13 +144,26 @@ class RouterKernel:
             if taken and (taken.prefix, taken.prefix_bits, taken.metric) in unaddressed:
                 yield f"a route with no gateway to {host} by a link to another router"
 
-    def follow_mac_addresses(self) -> None:
-        """A link has no ARP, so its far end must take any address that the router gives its own."""
+    @property
+    def _neighbours(self) -> dict[int, str]:
+        """The address at the far end of each port that has a host or a router there."""
+        return {**self._hosts, **{it.port: it.neighbour_address for it in self.plan.links}}
+
+    def stand_in_for_arp(self) -> None:
+        """ARP's timers would run in real time. So a link's far end takes whatever MAC address the
+        router gives its own, and the router has a permanent entry for it. The kernel drops that
+        entry when the router shuts or changes its interface.
+        """
         for index, mac in netlink.mac_addresses(self._near).items():
             if self._macs.get(index, mac) != mac:
                 self._macs[index] = mac
                 with suppress(OSError):  # the router has just deleted the interface
                     netlink.set_mac_address(self._far, index, mac)
+        far_ends = ((_FIRST_INDEX + port, host) for port, host in self._neighbours.items())
+        wanted = {netlink.Neighbour(index, host, self._macs[index]) for index, host in far_ends}
+        for neighbour in wanted - netlink.fixed_neighbours(self._near):
+            with suppress(OSError):
+                netlink.fix_neighbour(self._near, neighbour)
 
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
         """A route discards traffic if any of its interfaces, such as the loopback, is no port."""

@@ -81,7 +81,7 @@ class RouterTestbed(Testbed):
 
     def _note_routes(self, switch: int) -> None:
         self._kernels[switch].discard_news()
-        self._kernels[switch].follow_mac_addresses()
+        self._kernels[switch].stand_in_for_arp()
         self.network.note_routes(switch)
         self.network.note_shut_ports(switch, self._kernels[switch].shut_ports())
 

@@ -8,7 +8,8 @@ from collections.abc import Collection
 from winnow.testbed.channels.doors import attach_filter
 from winnow.testbed.isolation.stacks import PrivateStack
 
-_IPV4, _IPV6, _ANY_ETHERTYPE = 0x0800, 0x86DD, 3
+_IPV4, _IPV6, _ARP, _ANY_ETHERTYPE = 0x0800, 0x86DD, 0x0806, 3
+_ASKER_AT, _ASKED_FOR_AT = 14, 24  # in ARP
 # Classic BPF, as in linux/filter.h.
 _LOAD_WORD, _LOAD_BYTE, _LOAD_HALF_AFTER, _FIND_HEADERS_END = 0x20, 0x30, 0x48, 0xB1
 _LOAD_WORD_AFTER, _LOAD_BYTE_AFTER, _IF_ANY_BIT = 0x40, 0x50, 0x45
@@ -43,6 +44,20 @@ def _keeping_signed_calls() -> _Program:
     ]
 
 
+def _ignoring_arp_within_a_link() -> _Program:
+    """A router may announce itself, or ask for its neighbour before Winnow has told it again."""
+    of_arp = [
+        (_LOAD_WORD, 0, 0, _ASKER_AT),
+        (_REMEMBER, 0, 0, 0),
+        (_LOAD_WORD, 0, 0, _ASKED_FOR_AT),
+        (_XOR_REMEMBERED, 0, 0, 0),
+        (_IF_ANY_BIT, 0, 1, 0xFFFFFFFE),
+        _KEEP,
+        _IGNORE,
+    ]
+    return [(_LOAD_WORD, 0, 0, _ETHERTYPE), (_IF_EQUAL, 0, len(of_arp), _ARP), *of_arp]
+
+
 def _all_but_the_carried(ports: Collection[int]) -> _Program:
     """What kernels say by themselves, in ICMP and its like, is ignored too."""
     of_ipv6 = _ignoring(
@@ -50,6 +65,7 @@ def _all_but_the_carried(ports: Collection[int]) -> _Program:
     )
     return [
         *_ignoring(_LOAD_WORD, _PACKET_TYPE, [socket.PACKET_OUTGOING]),
+        *_ignoring_arp_within_a_link(),
         (_LOAD_WORD, 0, 0, _ETHERTYPE),
         (_IF_EQUAL, len(of_ipv6) + 2, 0, _IPV4),
         (_IF_EQUAL, 0, len(of_ipv6), _IPV6),
@@ -81,6 +97,8 @@ class UncarriedWatch:
     def describe_next(self) -> str:
         """Call it when the socket is ready."""
         packet, (interface, ethertype, *_) = self.socket.recvfrom(_HEAD_BYTES)
+        if ethertype == _ARP:
+            return f"an ARP request for {socket.inet_ntoa(packet[_ASKED_FOR_AT:][:4])}"
         if ethertype != _IPV4:
             return f"{'IPv6' if ethertype == _IPV6 else 'a frame that is not IP'} on {interface}"
         protocol, dest = packet[_PROTOCOL_AT], socket.inet_ntoa(packet[_DESTINATION_AT:][:4])
