@@ -5,7 +5,8 @@ import ipaddress
 import socket
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -195,21 +196,29 @@ def test_a_revoked_token_cannot_finish_an_upload_that_it_had_begun(route: str) -
         assert (list(farm.storage.contents.logs), farm.storage.contents.blobs) == (["tokens"], {})
 
 
+@contextmanager
+def _farm_and_client(token: str) -> Iterator[tuple[Served, httpx.Client]]:
+    headers = {"Authorization": f"Bearer {token}"}
+    with served() as farm, httpx.Client(base_url=farm.url, headers=headers, timeout=60) as http:
+        yield farm, http
+
+
+def _let_the_known_tokens_go_stale(monkeypatch: pytest.MonkeyPatch) -> None:
+    later_s = time.monotonic() + 3
+    monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+
+
 def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_its_state(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It cannot hear that the token has been revoked."""
-    with (
-        served() as farm,
-        httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer s"}, timeout=60) as http,
-    ):
+    with _farm_and_client("s") as (farm, http):
         trace = http.post("/v1/traces", content=_trace("run")).json()["trace"]
         paths = f"/v1/traces/{trace}", f"/files/{trace}/name.trace", "/v1/farm", "/metrics"
         no_quorum = AsyncMock(side_effect=UnavailableError("the stores do not answer"))
         assert [http.get(path).status_code for path in paths] == [200, 200, 200, 200]
         monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
-        later_s = time.monotonic() + 3
-        monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+        _let_the_known_tokens_go_stale(monkeypatch)
         assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
 
 
@@ -217,14 +226,10 @@ def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_i
 def test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    with (
-        served() as farm,
-        httpx.Client(base_url=farm.url, headers={"Authorization": "Bearer r"}, timeout=60) as http,
-    ):
+    with _farm_and_client("r") as (farm, http):
         http.get("/v1/farm").raise_for_status()
         farm.storage.faults.cut_off = True
         elsewhere = tokens.TokenBook(MemoryStorage(farm.storage.contents).ledger, WITH_AN_OPERATOR)
         asyncio.run(elsewhere.revoke("viewer", "operator"))
-        later_s = time.monotonic() + 3
-        monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
+        _let_the_known_tokens_go_stale(monkeypatch)
         assert http.get("/v1/farm").status_code in (401, 503)
