@@ -39,7 +39,6 @@ from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.targets.upgrades import upgraded_from
-from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}
@@ -584,8 +583,10 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
             "log = traceback.print_exc\n    try: json.loads('')\n    except ValueError: log()",
             "clean",
         ),
+        ("try: json.loads('')\n    except socket.herror: traceback.print_exc()", "may have died"),
         pytest.param(
-            "try: json.loads('')\n    except socket.herror: traceback.print_exc()",
+            "Made = type('Made', (Exception,), {})\n"
+            "    try: raise Made\n    except socket.herror: traceback.print_exc()",
             "may have died",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a base"),
         ),
@@ -607,6 +608,7 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         "catches a built-in error's namesake",
         "logs by a function of its own",
         "dies of a library's error and would log another",
+        "dies of a class with no source and would log another",
     ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
 
+from winnow.testbed.judging.lineage import UNREADABLE, Lineages
 from winnow.testbed.processes.member import Member
 from winnow.testbed.processes.output import without_colours
 
@@ -39,6 +40,7 @@ class _Reading:
     last_line: str = ""
     announcement: str = ""  # that of the latest traceback
     first_frame: re.Match[str] | None = None  # of a traceback that has yet to end
+    files: list[str] = field(default_factory=list)  # those of all its frames
 
 
 class TracebackWatch:
@@ -57,20 +59,22 @@ class TracebackWatch:
             is_announced = reading.unproven[-1:] == [reading.last_line]
             reading.announcement = reading.last_line if is_announced else ""
         elif reading.last_line == _TOP:
-            reading.first_frame = _FRAME.fullmatch(line)
+            reading.first_frame, reading.files = _FRAME.fullmatch(line), []
         elif (frame := reading.first_frame) and not line.startswith(" "):
             reading.first_frame = None
             self._judge(member, frame, error=line.partition(":")[0])
+        if reading.first_frame and (frame := _FRAME.fullmatch(line)):
+            reading.files.append(frame["file"])
         reading.last_line = line or reading.last_line
 
     def _judge(self, member: Member, frame: re.Match[str], error: str) -> None:
         reading = self._readings[member]
         if reading.announcement:
-            if any(_catches(pid, frame, error) for pid in member.pids()):
+            if any(_catches(pid, frame, reading.files, error) for pid in member.pids()):
                 del reading.unproven[-1:]
         elif frame["function"] in ("<module>", "_run_module_as_main"):
             for pid in member.pids():
-                if _begins_at(pid, frame) and not _catches(pid, frame, error):
+                if _begins_at(pid, frame) and not _catches(pid, frame, reading.files, error):
                     self._headless[pid] = member
 
     def forget(self, member: Member) -> None:
@@ -104,25 +108,26 @@ def _begins_at(pid: int, frame: re.Match[str]) -> bool:
     return False
 
 
-def _catches(pid: int, frame: re.Match[str], error: str) -> bool:
+def _catches(pid: int, frame: re.Match[str], files: list[str], error: str) -> bool:
     """Whether the frame's line has a handler that takes this error, and does not raise again."""
     if frame["function"] == "<lambda>":
         return False  # a `try` round its line belongs to another frame
-    with suppress(OSError, SyntaxError, ValueError, RecursionError, MemoryError):
+    lineages = Lineages(Path(f"/proc/{pid}/root"), files)
+    with suppress(*UNREADABLE):
         if not (path := Path(f"/proc/{pid}/root/{frame['file']}")).is_file():
             return False
         for node in ast.walk(ast.parse(path.read_bytes())):
             if isinstance(node, ast.Try) and _is_in_the_body(int(frame["line"]), node):
                 for handler in node.handlers:
                     raises = any(isinstance(each, ast.Raise) for each in handler.body)
-                    if not raises and _may_take(handler, error):
+                    if not raises and _may_take(handler, error, lineages):
                         return True
     return False
 
 
-def _may_take(handler: ast.ExceptHandler, error: str) -> bool:
-    """Only of Python's own exceptions is it known which are kinds of which. For any other, it takes
-    a handler that would log such a traceback and go on.
+def _may_take(handler: ast.ExceptHandler, error: str, lineages: Lineages) -> bool:
+    """Where the source does not show which classes are kinds of which, it takes a handler that
+    would log such a traceback and go on.
     """
     written = re.findall(r"[\w.]+", ast.unparse(handler.type) if handler.type else "Exception")
     names = {each.rpartition(".")[2] for each in written}
@@ -136,7 +141,7 @@ def _may_take(handler: ast.ExceptHandler, error: str) -> bool:
         may_take = any(not (it or _NAME_OF_A_CLASS.match(name)) for name, it in caught.items())
     else:
         may_take = any(it is None or issubclass(it, Exception) for it in caught.values())
-    return may_take and _may_log_and_go_on(handler)
+    return may_take and _may_log_and_go_on(handler) and not lineages.are_unrelated(error, written)
 
 
 def _may_log_and_go_on(handler: ast.ExceptHandler) -> bool:
