@@ -66,7 +66,7 @@ class NextHop(NamedTuple):
     gateway: str  # or "" if it has none
 
 
-class Neighbour(NamedTuple):
+class ArpEntry(NamedTuple):
     interface: int
     host: str
     mac: bytes
@@ -236,18 +236,18 @@ def set_mac_address(kernel: socket.socket, index: int, mac: bytes) -> None:
     _ask(kernel, _NEW_LINK, _ACKNOWLEDGE, _link(index) + _attribute(_MAC, mac))
 
 
-def fixed_neighbours(kernel: socket.socket) -> set[Neighbour]:
+def fixed_neighbours(kernel: socket.socket) -> set[ArpEntry]:
     found = set()
     for entry in _ask(kernel, _GET_NEIGHBOUR, _DUMP, _NEIGHBOUR.pack(socket.AF_INET, 0, 0)):
         _, index, state = _NEIGHBOUR.unpack_from(entry)
         details = _attributes_in(entry[_NEIGHBOUR.size :])
         if state & _PERMANENT:
             host = socket.inet_ntoa(details[_DESTINATION])
-            found.add(Neighbour(index, host, details.get(_NEIGHBOURS_MAC, b"")))
+            found.add(ArpEntry(index, host, details.get(_NEIGHBOURS_MAC, b"")))
     return found
 
 
-def fix_neighbour(kernel: socket.socket, neighbour: Neighbour) -> None:
+def fix_neighbour(kernel: socket.socket, neighbour: ArpEntry) -> None:
     """Tells the kernel a MAC address, so that it never asks for that by ARP."""
     body = _NEIGHBOUR.pack(socket.AF_INET, neighbour.interface, _PERMANENT)
     body += _attribute(_DESTINATION, socket.inet_aton(neighbour.host))

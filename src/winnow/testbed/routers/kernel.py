@@ -160,7 +160,7 @@ class RouterKernel:
                 with suppress(OSError):  # the router has just deleted the interface
                     netlink.set_mac_address(self._far, index, mac)
         far_ends = ((_FIRST_INDEX + port, host) for port, host in self._neighbours.items())
-        wanted = {netlink.Neighbour(index, host, self._macs[index]) for index, host in far_ends}
+        wanted = {netlink.ArpEntry(index, host, self._macs[index]) for index, host in far_ends}
         for neighbour in wanted - netlink.fixed_neighbours(self._near):
             with suppress(OSError):
                 netlink.fix_neighbour(self._near, neighbour)
