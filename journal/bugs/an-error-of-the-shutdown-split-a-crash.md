@@ -12,4 +12,4 @@ The first form of that took all unshared lines for possible remarks. An independ
 
 **Cost.** An error after a caught stack is again [taken for that stack alone](../comparing-crashes.md). A true fix is inconclusive if its runs meet another crash of the old build that has the same status and no words of its own.
 
-**Test.** `tests/fixes/test_last_lines.py`. `test_an_error_after_a_caught_exception_must_come_back` is now expected to fail.
+**Test.** `tests/fixes/test_last_lines.py` and `test_similar_crashes.py`. `test_an_error_after_a_caught_exception_must_come_back` is now expected to fail.

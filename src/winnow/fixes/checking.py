@@ -24,6 +24,10 @@ A replay counts only if the bug had its *chance* in it: it was judged, and no ot
 short. Any other is replaced. But if it was spoilt by the new build's own doing, in a way that the
 old build does not share, the bug may only have changed its guise, and the check is inconclusive.
 
+A crash may also change its guise to one that the old build has at times, since any of its last
+lines may be a chance remark. So if the result still brings a crash that differs from the bug's only
+in its log, the new build must have fewer of the two together, with the same confidence.
+
 Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
 replays them only when something has gone wrong on the new one:
 
@@ -60,6 +64,8 @@ _SEARCHERS_SHARE = 4
 _WASTED_S = 40
 # A hurried check asks for this many times the pairs that the old build's rate so far would need.
 _SPARE = 1.5
+# It takes this many times the replays that show a rare crash, to show that one has become rarer.
+_TO_COMPARE_RATES = 2
 _DEPENDABLE = 0.9  # the rate that a result is taken to have until the old build has replayed it
 
 
@@ -239,6 +245,8 @@ class BugCheck:
             pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
             if trial is not self._result:
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
+            elif trial.crashes_in(trial.of_new)[0] and not trial.new_troubles:
+                pairs = max(pairs, _TO_COMPARE_RATES * assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean)
         if not self._is_needed(trial):
             return 0
@@ -334,7 +342,18 @@ class BugCheck:
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
                 f"{why}, so {passed} clean ones on the new build may be luck"
             )
-        return doubt
+        return doubt or self._doubt_about_crashes()
+
+    def _doubt_about_crashes(self) -> str:
+        result, luck = self._result, 1 - self._assurance.confidence
+        old, new = result.crashes_in(result.of_old), result.crashes_in(result.of_new)
+        if not new[0] or evidence.is_commoner(*old, *new, luck):
+            return ""
+        return (
+            f"the new build crashes with the recorded status in {new[0]} of {new[1]} replays of "
+            f"the {result.name}, and the old build in {old[0]} of {old[1]}, so only its last lines "
+            "may have changed (if not, record the bug again with a `crash_name`)"
+        )
 
     def _doubt_about(self, trial: PairedReplays) -> str:
         old, new, times = trial.of_old, trial.of_new, self._times(trial)

@@ -100,10 +100,10 @@ def is_known(trouble: Attempt, old: Sequence[Attempt]) -> bool:
     return any(each.cause is trouble.cause for each in alike)
 
 
-def is_commoner(of_new: int, new: int, of_old: int, old: int) -> bool:
-    """Says whether `of_new` in `new` replays is a larger share than `of_old` in `old`, by more than
-    chance. This is Fisher's exact test.
+def is_commoner(these: int, of: int, those: int, of_others: int, luck: float = _BY_CHANCE) -> bool:
+    """Says whether `these` in `of` replays is a larger share than `those` in `of_others`, by so
+    much that chance is less likely than `luck` to do it. This is Fisher's exact test.
     """
-    both = of_new + of_old
-    ways = (math.comb(new, each) * math.comb(old, both - each) for each in range(of_new, both + 1))
-    return sum(ways) / math.comb(new + old, both) < _BY_CHANCE
+    both = these + those
+    ways = (math.comb(of, it) * math.comb(of_others, both - it) for it in range(these, both + 1))
+    return sum(ways) / math.comb(of + of_others, both) < luck

@@ -13,7 +13,7 @@ from winnow.fixes import evidence
 from winnow.fixes.counts import count
 from winnow.fixes.reports import Source
 from winnow.replay.attempt import Attempt
-from winnow.trace.sameness import has_only_other_causes, may_be_same_crash
+from winnow.trace.sameness import has_only_other_causes, is_similar_crash, may_be_same_crash
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
 
@@ -144,6 +144,12 @@ class PairedReplays:
             return own - self.chances_in(attempts), own
 
         return evidence.is_commoner(*spoilt_and_all(self.of_new), *spoilt_and_all(self.of_old))
+
+    def crashes_in(self, attempts: list[Attempt]) -> tuple[int, int]:
+        """Counts the hits together with the crashes that resemble them, and all judged replays."""
+        missed = (each.violation for each in attempts if each.outcome == "missed")
+        similar = sum(is_similar_crash(self.violation, each) for each in missed if each)
+        return len(hits_among(attempts)) + similar, count(attempts).conclusive
 
     def is_unlike_the_result(self, attempt: Attempt) -> bool:
         """Says whether this replay, of a minimized trace with its timing varied, shows a mistake

@@ -433,13 +433,19 @@ def unshared_lines(recorded: Witness, seen: Witness) -> list[str]:
 
 
 def has_no_words_of_its_own(recorded: Witness, seen: Witness) -> bool:
-    """Whether a crash has any recorded stack, and no line that tells it from the recorded one."""
+    """Whether a crash has no stack and no line that tells it from the recorded one."""
     then, now = _words_of(recorded), _words_of(seen)
-    if (then.process, then.declared or "") != (now.process, now.declared or ""):
+    if are_unrelated(recorded, seen) or not (then.said and now.said):
         return False
-    if not (then.said and now.said) or _fresh_stacks(then) != _fresh_stacks(now):
-        return False
-    return set(now.new_lines).isdisjoint(unshared_lines(recorded, seen))
+    has_a_stack = _fresh_stacks(now) - _fresh_stacks(then)
+    return not has_a_stack and set(now.new_lines).isdisjoint(unshared_lines(recorded, seen))
+
+
+def are_unrelated(recorded: Witness, seen: Witness) -> bool:
+    """Whether two crashes differ in their status, process or `crash_name`, which no remark can."""
+    then, now = _words_of(recorded), _words_of(seen)
+    has_two_names = len({then.declared, now.declared} - {None}) > 1
+    return has_two_names or (recorded.kind, then.process) != (seen.kind, now.process)
 
 
 def possible_remarks(words: LastWords) -> set[str]:

@@ -28,7 +28,7 @@ from winnow.trace.crash_names import (
     is_one_crash,
     noise_in_words,
 )
-from winnow.trace.crashes import has_no_words_of_its_own
+from winnow.trace.crashes import are_unrelated, has_no_words_of_its_own
 from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -58,8 +58,14 @@ def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
         anywhere = replace(now, last_words=replace(words, interrupted=""))
         is_near = same_violation(recorded, replace(seen, witnesses=(anywhere,)))
     else:
-        is_near = then.kind == now.kind and has_no_words_of_its_own(then, now)
+        is_near = has_no_words_of_its_own(then, now)
     return is_near and not same_violation(recorded, seen)
+
+
+def is_similar_crash(recorded: Violation, seen: Violation) -> bool:
+    """Whether both are crashes, and only their logs, if anything, tell them apart."""
+    are_crashes = recorded.invariant == seen.invariant == "crash"
+    return are_crashes and not are_unrelated(recorded.witnesses[0], seen.witnesses[0])
 
 
 def with_followed_first(recorded: Violation, seen: Violation) -> Violation:
