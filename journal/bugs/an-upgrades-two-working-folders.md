@@ -12,6 +12,14 @@
 
 To link each new file at once, by inotify, was undone too. Replicas that take turns under a lock are quicker than Winnow, so they still missed files, and now also met dangling links: 6 of 6 correct runs failed that had passed.
 
+To link the files before every input was tried last, on three correct pairs of replicas, four runs each. It only moved the blame, so it was not kept:
+
+| The replicas | Blamed now | With links before every input |
+|---|---|---|
+| one reads a file that the other made at its start | 4 | 0 |
+| one holds a folder over an input, removes it, and the other makes it | 0 | 4 |
+| each reads a file that the other has just made | 4 | 4 |
+
 **Still open.** A build that misses the other's new file in silence is blamed, as `test_the_old_build_sees_a_file_that_the_new_one_has_just_made` shows. A build that removes, renames or replaces the other's file changes only its link. To do the same to the file would destroy data that a renamed link still leads to, as after `mv state state.bak`. `test_a_file_of_the_old_builds_that_the_new_one_removes_is_gone_for_both` shows that.
 
 **Test.** The last tests but one of `tests/testbed/faults/test_upgrades.py`, from `test_a_file_that_the_old_build_has_removed_is_gone_for_the_new_one` on.

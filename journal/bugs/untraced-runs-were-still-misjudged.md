@@ -12,6 +12,6 @@
 
 **What failed.** An independent attempt to break that fix lost a crash's verdict to a true `EXDEV` from /dev/shm. One of the two names must now lie in the build.
 
-**Still open.** A static program loads no library, and `--real-time` traces nothing, so a refused `rename` that it does not log leaves no sign. To doubt every such failure would take all verdicts from controllers in Go.
+**Still open.** A static program loads no library, and `--real-time` traces nothing, so a refused `rename` that it does not log leaves no sign. To doubt every such failure would take all verdicts from controllers in Go. A traced second run could show the refusal, but it would double the time of each such failure, come after its trace has been saved, and do nothing where `ptrace` is denied. That was reasoned, and not built.
 
 **Test.** `test_a_line_that_a_static_program_never_flushes_counts_in_an_untraced_run`, `test_a_rename_that_an_untraced_run_refuses_is_not_blamed_on_the_build`, `test_a_recording_that_was_not_traced_does_not_pass_on_later_code`.
