@@ -746,6 +746,11 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A mute covered another bug with the same diagnosis](bugs/a-mute-covered-another-bug.md)
 - [A night's verdict left out some failures that were muted with no result](bugs/a-given-up-sample-was-muted-in-silence.md)
 - [A check on an old version with a new digest closed a later bug](bugs/a-rebuilt-old-version-closed-a-later-bug.md)
+- [A night's command that was run again closed a newer build's bug](bugs/a-rejoined-night-closed-a-newer-builds-bug.md)
+- [A retried night with `--fail-on new` passed the bug that its first try had found](bugs/a-retried-night-passed-its-new-bug.md)
+- [A repeated night took the replays that it had given up for answers](bugs/a-repeated-night-reused-cancelled-replays.md)
+- [A JUnit path in a missing folder cost the command its verdict](bugs/a-junit-path-cost-the-verdict.md)
+- [`winnow tickets` filed an issue for an unsorted entry that was named](bugs/a-named-unsorted-entry-got-an-issue.md)
 - [A night gave two counts of its lost runs](bugs/a-night-gave-two-counts-of-lost-runs.md)
 - [`winnow merge` did not show the mute that it had spread](bugs/the-merge-command-did-not-show-a-mute.md)
 - [A split that took all of a merged bug's failures lost its id and notes](bugs/a-split-lost-a-merged-bugs-id.md)

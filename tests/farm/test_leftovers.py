@@ -35,7 +35,9 @@ def after(attempts: list[Attempt]) -> Leftovers:
     summary = Summary(0, 0, 2.0, 0.5, 0.01, crash("KeyError", 95))
     answers = cycle(attempts)
     client: Any = SimpleNamespace(
-        start_replays=lambda *_: SimpleNamespace(job="replays", is_open=False, reason=""),
+        start_replays=lambda *_: SimpleNamespace(
+            job="replays", state="done", is_open=False, reason=""
+        ),
         attempts=lambda _: [*islice(answers, 2)],
         fetch=lambda _: encode_trace(Trace(header, [], summary)),
     )

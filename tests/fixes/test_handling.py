@@ -125,7 +125,7 @@ def test_the_run_under_each_judge_is_a_replay_of_its_own_with_its_own_time(
         judged = comparable_build(trace.cover.header.target, stored[-1])
         return [Replayer(trace.decoded, judged).attempt()]
 
-    ended = SimpleNamespace(job="replays", is_open=False, reason="")
+    ended = SimpleNamespace(job="replays", state="done", is_open=False, reason="")
     client: Any = SimpleNamespace(
         store_build=store_build, start_replays=lambda *_: ended, attempts=attempts
     )

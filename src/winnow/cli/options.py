@@ -10,9 +10,10 @@ from typing import Annotated, Any
 import typer
 from msgspec.structs import replace
 
-from winnow.cli.output import note
+from winnow.cli.output import made_folder, note
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
+from winnow.trace.saving import CannotSaveError, check_output, save
 from winnow.trace.targets.target import Target
 
 TOPOLOGY_HELP = (
@@ -47,6 +48,21 @@ EventsOption = Annotated[
 JunitOption = Annotated[
     Path | None, typer.Option(metavar="PATH", help="Also write the outcome as JUnit XML.")
 ]
+
+
+def prepare_junit(path: Path | None) -> None:
+    """Makes the file's folder, and refuses a path that cannot be written, before any long work."""
+    if path is not None:
+        made_folder(path.parent)
+        check_output(path)
+
+
+def save_junit(path: Path, content: bytes) -> None:
+    """Only warns if that fails, as on a full disk, so that the command still gives its verdict."""
+    try:
+        save(path, content)
+    except CannotSaveError as error:
+        note(f"The JUnit file is missing or out of date. {error}")
 
 
 def output_option(metavar: str, text: str) -> Any:

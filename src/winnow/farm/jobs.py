@@ -362,6 +362,11 @@ class Job(Struct, frozen=True, kw_only=True):
         """Whether a coordinator has ever taken this job for more than a check of its diagnosis."""
         return self.tenure > 0 and (self.lane != "probing" or self.replays > 0)
 
+    @property
+    def may_be_rejoined(self) -> bool:
+        """Whether this night keeps its key, which one that has ended with no run does not."""
+        return self.is_open or bool(self.night and self.night.runs)
+
     def part(self, **fields: Any) -> "Job":
         """A record with these fields for a part of this night, with its team and its build."""
         inherited = ("target", "build", "team", "priority", "cores", "submitted_unix_s")

@@ -120,17 +120,17 @@ def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
 
 def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]:
     """Marks a bug as new if the night before could not yet tell that it was one: it had no result
-    then, or was still taken for part of another bug.
+    then, or was still taken for part of another bug. Nor has a night told of any that was still
+    under way when this one began, as when a killed command is retried under another key.
     """
+    began_unix_s = night.submitted_unix_s
+    nights = [it for it in catalog.nights() if it.project == night.project and it.job != night.job]
+    overlapping = (it for it in nights if it.is_open or (it.ended_unix_s or 0) > began_unix_s)
+    since_unix_s = min(it.submitted_unix_s for it in (night, *overlapping))
     ends: list[float] = []  # back to the last night that ran its course, and so told of its bugs
     told_unix_s = -math.inf
-    for other in catalog.nights():
-        end = other.ended_unix_s or math.inf
-        if (
-            other.project == night.project
-            and other.job != night.job
-            and end <= night.submitted_unix_s
-        ):
+    for other in nights:
+        if (end := other.ended_unix_s or math.inf) <= began_unix_s:
             ends.append(end)
             if other.state == "done":
                 told_unix_s = end
@@ -139,7 +139,8 @@ def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]
     def is_unreported(bug: Bug) -> bool:
         was_unsorted = any(bug.first_unix_s <= end < (bug.listed_unix_s or 0) for end in ends)
         was_hidden = told_unix_s < (bug.split_unix_s or -math.inf)
-        return bug.state == "ongoing" and (was_unsorted or was_hidden)
+        is_untold = max(since_unix_s, told_unix_s) <= bug.first_unix_s
+        return bug.state == "ongoing" and (was_unsorted or was_hidden or is_untold)
 
     return [replace(bug, state="new") if is_unreported(bug) else bug for bug in known]
 

@@ -244,7 +244,7 @@ class Nights:
             job = self._catalog.get(job_id)
             if job is None:
                 break
-            if job.is_open or (job.night and job.night.runs):
+            if job.may_be_rejoined:
                 for name, earlier in job.night.plans.items() if job.night else ():
                     if await holds_the_same(blobs, earlier, packed.get(name, b""), CampaignPlan):
                         plans[name] = earlier

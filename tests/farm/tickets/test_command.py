@@ -61,6 +61,19 @@ def test_a_bug_with_no_result_is_filed_with_its_symptom(monkeypatch: pytest.Monk
         assert "A frame is lost." in github.issues[0]["body"]
 
 
+def test_an_unsorted_entry_gets_no_issue_though_it_is_named(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    contents = Contents()
+    asyncio.run(save(MemoryStorage(contents).ledger, failure("job1", None, state="not-certified")))
+    with served(contents) as api, serving() as github:
+        settings = {"WINNOW_URL": api.url, "WINNOW_TOKEN": "s", "GITHUB_API_URL": github.url}
+        for name, value in (settings | {"GITHUB_TOKEN": TOKEN}).items():
+            monkeypatch.setenv(name, value)
+        assert "no result" in as_json("tickets", REPOSITORY, "job1", status=2)["error"]
+        assert not github.issues
+
+
 def test_a_result_that_cannot_be_fetched_holds_up_no_other_bug(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

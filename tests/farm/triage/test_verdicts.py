@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from tests.browsing import browsing
+from tests.cli.test_commands import as_json
 from tests.farm.frontend.web.test_pages import sign_in
 from tests.farm.triage.failures import failure
 from tests.farm.triage.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
+from tests.night.toys import toy_target
 from winnow.cli.farm.night import _takes_more_replays, _terms, _write_junit
 from winnow.farm.jobs import JobVerdict, NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
@@ -216,6 +218,26 @@ def test_the_junit_file_of_a_failed_night_fails_though_its_failure_was_sorted_si
     assert report.verdict is not None
     _write_junit(tmp_path / "night.xml", report, report.verdict, 1.0)
     assert "<failure" in (tmp_path / "night.xml").read_text()
+
+
+def test_a_junit_file_that_cannot_be_saved_does_not_end_the_command(
+    project: Project, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.setenv("WINNOW_URL", project.url)
+    report = project.client.night(_end_before_the_result(project))
+    assert report.verdict is not None
+    _write_junit(Path("/dev/full"), report, report.verdict, 1.0)
+    assert "The JUnit file is missing" in capsys.readouterr().err
+
+
+def test_a_night_makes_the_folder_of_its_junit_file_or_refuses_it_before_it_begins(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("WINNOW_URL", raising=False)
+    night = "night", toy_target(tmp_path / "toy"), "-t", "ring:4", "--junit"
+    assert "not a plain file" in as_json(*night, tmp_path, status=2)["error"]
+    assert "WINNOW_URL" in as_json(*night, tmp_path / "reports/night.xml", status=2)["error"]
+    assert (tmp_path / "reports").is_dir()
 
 
 def test_the_morning_page_counts_each_failing_run_of_a_night_once(project: Project) -> None:

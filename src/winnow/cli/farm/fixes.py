@@ -16,7 +16,6 @@ from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
 from winnow.fixes.counts import Counts
 from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
-from winnow.trace.saving import save
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
@@ -105,6 +104,7 @@ def fixed(
     recorded, assurance = result_trace.cover.header.target, Assurance(confidence, times)
     for trace in traces.found:
         comparable_build(trace.cover.header.target, judged)  # refuses it before any replay
+    options.prepare_junit(junit)
     progress = _Progress()
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
@@ -242,7 +242,7 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
         for name, each in found.items()
     ]
     if path is not None:
-        save(path, junit_of(suite, cases, seconds))
+        options.save_junit(path, junit_of(suite, cases, seconds))
 
 
 def _tell_the_farm(

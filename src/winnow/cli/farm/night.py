@@ -23,7 +23,6 @@ from winnow.cli.output import Status, example, finish, invocation, note
 from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
 from winnow.farm.triage.records import Bug
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
-from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
 
@@ -87,7 +86,7 @@ def night(
     """
     from winnow.farm.client import FarmError
     from winnow.farm.frontend.api.shapes import NightRequest
-    from winnow.farm.rechecks.known_bugs import KnownBugs
+    from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
     from winnow.farm.records.encodings import lasting_id_of
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology
@@ -103,8 +102,9 @@ def night(
         (name, target, topologies, events, str(seed), count, hours, fail_on, asked)
     )
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
+    options.prepare_junit(junit)
     client = connect()
-    known = KnownBugs(client, target, f"night {digest}")
+    known = KnownBugs(client, target, f"night {digest}", night_to_rejoin(client, digest))
     rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
     terms = _terms(fail_on, asked, rechecks)
@@ -267,4 +267,4 @@ def _write_junit(path: Path, report: "NightReport", verdict: JobVerdict, seconds
         cases.append(Case("every run ends", ending, complaints[0], "\n".join(complaints)))
     else:
         cases.append(Case("every run ends", PASSED.junit, verdict.headline))
-    save(path, junit_of(f"winnow.night.{report.job.target}", cases, seconds))
+    options.save_junit(path, junit_of(f"winnow.night.{report.job.target}", cases, seconds))

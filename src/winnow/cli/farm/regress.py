@@ -80,6 +80,7 @@ def regress(
     target = options.load_target_with(target_path, env, build)
     bugs = {} if results else _fixed_bugs(connect())
     traces, others = (_traces_in(results), []) if results else _traces_of(connect(), bugs, target)
+    options.prepare_junit(junit)
     judged, site = fixes.under(judge, target), None
     recorded = (trace.cover.header.target for each in traces.values() for trace in each.found)
     if bugs and not all(may_be_compared(each, target) for each in recorded):

@@ -58,6 +58,12 @@ def tickets(
     rows, lines = [], []
     client = connect()
     chosen = [client.bug(each).bug for each in bugs] if bugs else client.bugs().bugs
+    for each in chosen if bugs else ():
+        if each.state == "unsorted":
+            raise BadInputError(
+                f"{each.bug} is a group of failures that have no result, so it takes no issue "
+                "(wait for their jobs, or split some off first)"
+            )
     try:
         keeper = TicketKeeper(github, client.urls[0], tell, client.edit_as_seen)
     except GitHubError as error:

@@ -56,7 +56,7 @@ class FarmReplays:
     """Runs on a farm's workers the replays that check whether a build fixes a bug.
 
     Only one thread may use it at a time. A new instance with the same `key` finds the jobs that an
-    earlier one started for the same requests, and does not start them again.
+    earlier one started for the same requests, and starts again only those that were cancelled.
     """
 
     at_once = _AT_ONCE
@@ -262,8 +262,10 @@ class FarmReplays:
         build = request.build.blob if request.build else "own"
         name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
         name += f" {self._cores}"
-        request = replace(request, cores=self._cores)
-        return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
+        key = uuid.uuid5(uuid.NAMESPACE_OID, name).hex
+        job = self._client.start_replays(replace(request, cores=self._cores), key)
+        # An earlier command with the same key gave this one up, so it is asked for again.
+        return self._start(request) if job.state == "cancelled" else job
 
     def _ended(self, job: Job) -> Job:
         return next(self._as_they_end({0: job}))[1]

@@ -10,12 +10,14 @@ Failures that have joined a fixed bug since its last check are replayed too, onc
 unsorted duplicates whose replays that check owes (leftovers.py).
 
 Every job has an idempotency key that is made from the command's own, so the same command run again
-finds its replays already made.
+finds its replays already made. Such a command records no fix, since a bug that is known by then may
+come from a newer build.
 """
 
 import math
 import time
 from collections.abc import Callable, Sequence
+from itertools import count, takewhile
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
@@ -23,6 +25,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.client import Client, FarmError, TokenError
+from winnow.farm.jobs import Job, night_id_for
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import (
@@ -33,6 +36,7 @@ from winnow.farm.rechecks.leftovers import (
 )
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.rechecks.other_projects import may_have, report_if_shown
+from winnow.farm.teams import within
 from winnow.farm.triage.records import Bug, BugDetail, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance
@@ -72,15 +76,20 @@ class Origin(Struct, frozen=True):
 
 
 class KnownBugs:
-    def __init__(self, client: Client, target: Target, key: str) -> None:
-        """Uploads the controller `target` to the farm, and marks it as the current build."""
+    def __init__(self, client: Client, target: Target, key: str, night: Job | None = None) -> None:
+        """Uploads the controller `target` to the farm, and marks it as the current build.
+
+        `night` is the job of an earlier run of this command. If that is still open, this one only
+        carries on. If it has ended, the user may have gone back to its build.
+        """
         self._client = client
         self._target = target
         self._key = key
+        self._is_repeated = night is not None
+        self._has_begun = night is not None and night.is_open
         # Not under the night's key: another build may have been current since its first command.
-        self._stored = client.store_build(target, "night")
+        self._stored = client.store_build(target, "replays" if self._has_begun else "night")
         self._handled: set[str] = set()  # the parts of bugs
-        self._has_begun = False
 
     def recheck(self, deadline_s: float) -> list[Recheck]:
         """Replays every known bug of this controller on the new build, and records which are fixed
@@ -184,6 +193,7 @@ class KnownBugs:
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
         may_record = bug.is_of(self._stored.target) and not self._has_begun
+        may_record &= not self._is_repeated or (was_fixed and verdict == "still-there")
         is_still_fixed = was_fixed and verdict == "fixed"
         listed = self._client.bug(bug.bug) if is_still_fixed else BugDetail(bug, [])
         cleared = cleared_among(bug, failures := listed.possible_failures)
@@ -219,6 +229,14 @@ class KnownBugs:
             is_gone = bug.state == "fixed" or not may_record
             return Recheck(bug, "gone" if is_gone else "still-there", reason)
         return _still_open(bug, verdict, reason, was_fixed)
+
+
+def night_to_rejoin(client: Client, key: str) -> Job | None:
+    """The night that a request with this key would get, unless it would start a new one."""
+    nights = {job.job: job for job in client.jobs(kind="night", own_team="true")}
+    own_key = within(next((job.team for job in nights.values()), ""), key)
+    tries = takewhile(nights.__contains__, (night_id_for(own_key, each) for each in count()))
+    return next((nights[each] for each in tries if nights[each].may_be_rejoined), None)
 
 
 def _still_open(bug: Bug, verdict: Verdict, reason: str, was_fixed: bool) -> Recheck:

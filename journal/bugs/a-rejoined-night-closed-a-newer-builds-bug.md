@@ -1,0 +1,13 @@
+# A night's command that was run again closed a newer build's bug
+
+**How it showed.** A night ran on a correct v1, and a failure of the newer v2 was filed meanwhile. The night's command was killed and run again. It marked the bug as fixed in v1, and `winnow tickets` closed its issue.
+
+**Found by.** An independent check of the nights at 6ab5cabb.
+
+**Cause.** A night records nothing of the bugs that come after its start. But that start was a fact of the process, and the second process began afresh.
+
+**Fix.** The command first looks for its night. If that is open, it records nothing, and does not make its build the current one. If that has ended, the user may have gone back to the build, so it still records that a fixed bug is back. It never records a fix.
+
+**Cost.** A fix that only a repeated command has seen counts for that night's verdict, and is recorded by the next night. The command lists the team's nights once.
+
+**Test.** `test_a_repeated_command_closes_no_bug_of_a_newer_build`, and the two after it.
