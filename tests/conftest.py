@@ -9,6 +9,7 @@ import pytest
 
 from tests.runner import plugin
 from winnow.farm.operate.ports import claims_folder
+from winnow.testbed.settling.strain import Strain
 from winnow.trace.removal import locked
 
 
@@ -46,6 +47,14 @@ def tmp_path(tmp_path: Path) -> Iterator[Path]:
         for claim in claims.iterdir():
             if claim.readlink().is_relative_to(tmp_path):
                 claim.unlink()
+
+
+@pytest.fixture
+def calm_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On a busy machine a replay with no violation is rightly inconclusive, whatever the controller
+    did. This is for tests of what it did.
+    """
+    monkeypatch.setattr(Strain, "trouble", None)
 
 
 @pytest.fixture(scope="session")

@@ -394,6 +394,7 @@ def test_a_refused_link_that_the_controller_makes_up_for_costs_no_verdict(projec
     ("name", "real_time"),
     [("project/lib/word", False), ("project/lib/word", True), ("a.sh", False)],
 )
+@pytest.mark.usefixtures("calm_machine")
 def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
     project: Path, name: str, real_time: bool
 ) -> None:
@@ -419,6 +420,7 @@ def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
         ),
     ],
 )
+@pytest.mark.usefixtures("calm_machine")
 def test_a_trace_does_not_pass_on_later_code_where_nothing_can_be_traced(
     project: Path, is_recording_traced: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -14,7 +14,6 @@ from winnow.report.scenario import scenario_of
 from winnow.testbed import recorder
 from winnow.testbed.options import Options
 from winnow.testbed.settling import grace
-from winnow.testbed.settling.strain import Strain
 from winnow.trace.file import read_trace
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target import Check, Target, TargetFile
@@ -52,14 +51,6 @@ while True:
             connection.recv(65536)
     time.sleep(0.2)
 """
-
-
-@pytest.fixture
-def calm_machine(monkeypatch: pytest.MonkeyPatch) -> None:
-    """On a busy machine a replay with no violation is rightly inconclusive, whatever the controller
-    did. These tests are about what it did.
-    """
-    monkeypatch.setattr(Strain, "trouble", None)
 
 
 def only_crash(target: Target) -> Target:
