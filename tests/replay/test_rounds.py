@@ -1,5 +1,6 @@
 """Scenarios and replays that repeat, on a toy that crashes at the fifth change of a port."""
 
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -233,6 +234,22 @@ def test_a_scenarios_rounds_differ_only_if_it_names_a_variant(
     cuts, heals = [each.line for each in inputs[::2]], [each.line for each in inputs[1::2]]
     assert ([each.replica for each in cuts], [each.wait_s for each in cuts]) == (replicas, waits_s)
     assert heals == [Line("heal", replica=each) for each in replicas[:2]]
+
+
+@pytest.mark.parametrize("goes_home", [False, True], ids=["moved back", "the next round's move"])
+def test_no_host_moves_right_after_the_recovery_that_undoes_a_round(
+    goes_home: bool, tmp_path: Path
+) -> None:
+    host, spare = RING.hosts[0], RING.spare_ports[0]
+    away, home = (
+        {"do": "host-move", "host": host.name, "switch": place.switch, "port": place.port}
+        for place in (spare, host)
+    )
+    lines = away, SETTLE, *[home, SETTLE] * goes_home, {"do": "partition", "replica": 1}
+    inputs = all_of(run(tmp_path, target := toy(3), {**SETTLE, "repeat": 2}, *lines), Input)
+    heal, move = next(pair for pair in pairwise(inputs) if pair[0].line.do == "heal")
+    assert move.line.do == "host-move"
+    assert move.time_us - heal.time_us >= 1e6 * target.check.grace_s / 3
 
 
 @pytest.mark.parametrize(

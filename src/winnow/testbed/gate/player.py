@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
+from winnow.trace.scenarios.fairness import CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Part, ReplicaName
 from winnow.trace.scenarios.rounds import VARIANTS, undoing_of, with_waits_of
@@ -127,6 +128,12 @@ class Player:
         numbers, cues = count(self._next_number), []
         for group in undoing_of(lines, self._run.header.topology):
             cues += [*(Cue(line, next(numbers)) for line in group), Cue(SETTLE)]
+        # A controller that is recovering may rightly miss a move, back or in the next round.
+        has_fault = any(KINDS[line.do].upsets and not line.selector for line in lines)
+        if has_fault and any(line.do == "host-move" for line in lines):
+            moves = (at for at, cue in enumerate(cues) if cue.line.do == "host-move")
+            calm = replace(SETTLE, wait_s=CALM_IN_GRACES * check.grace_s)
+            cues.insert(next(moves, len(cues)), Cue(calm))
         was_upset = any(KINDS[line.do].upsets for line in lines)
         if rest_s := max(check.warmup_s / 2, _REST_IN_GRACES * check.grace_s * was_upset):
             cues.append(Cue(replace(SETTLE, wait_s=rest_s)))

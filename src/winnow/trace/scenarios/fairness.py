@@ -21,6 +21,9 @@ from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 
+# For this share of `grace` after a fault of the controller, it may rightly miss a host's move.
+CALM_IN_GRACES = 1 / 3
+
 
 class Spared(Struct, frozen=True):
     """A process, and the kinds of fault that must not hit it."""
