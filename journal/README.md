@@ -219,6 +219,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An exception in a renumbered lambda is another crash](bugs/a-renumbered-lambda-is-another-crash.md)
 - [Winnow kept waking itself while a call waited at a fixed port](bugs/winnow-kept-waking-itself.md)
 - [Stopped replays added up over a takeover](bugs/stragglers-added-up-over-a-takeover.md)
+- [A farm on a full bucket said that it accepted work](bugs/a-full-bucket-raised-no-alarm.md)
+- [A test's paused bucket still answered](bugs/a-paused-bucket-still-answered.md)
 - [A confirmed merge did nothing](bugs/a-confirmed-merge-did-nothing.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A later timer passed for a fix of a result that repeats](bugs/a-later-timer-passed-in-too-few-rounds.md)

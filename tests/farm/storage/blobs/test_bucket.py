@@ -70,7 +70,7 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
                 server.signal(fault)
                 calls = (blobs.get(large.blob_id), blobs.put(b"new"), blobs.require_room())
                 outcomes = await asyncio.gather(*calls, return_exceptions=True)
-                assert all(isinstance(outcome, UnavailableError) for outcome in outcomes)
+                assert all(isinstance(outcome, UnavailableError) for outcome in outcomes), outcomes
             server.close()
             await server.start()
             for name, data in saved.items():
@@ -113,7 +113,9 @@ async def on_a_stand_in(
             yield rig
 
 
-async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path) -> None:
+async def test_no_store_is_whole_or_has_room_while_the_bucket_refuses_writes(
+    tmp_path: Path,
+) -> None:
     may_write = True
 
     async def refuses(request: web.BaseRequest) -> bool:
@@ -125,8 +127,11 @@ async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path)
         with pytest.raises(UnavailableError):
             await blobs.put(b"trace")
         await until_it_says(rig, "it can take no trace", *STORES)
+        with pytest.raises(UnavailableError, match=r"it can take no trace.* 403 Forbidden"):
+            await blobs.require_room()
         may_write = True
         await until_it_says(rig, "", *STORES)
+        await blobs.require_room()
 
 
 async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_path: Path) -> None:
