@@ -284,6 +284,18 @@ def test_a_bundled_trace_is_replayed_by_its_id_on_a_machine_that_never_had_its_b
     assert as_json("replay", saved, status=1)["reproduced"] == 1
 
 
+def test_a_trace_that_is_shown_by_its_id_replaces_no_file_of_that_name(
+    farm: LocalFarm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    trace = crash_trace(bundled_build(tmp_path / "v1", "crash"), tmp_path / "failure.trace")
+    saved = as_json("submit", trace, "--no-minimize")["trace"]
+    monkeypatch.chdir(tmp_path)
+    Path(f"{saved}.trace").write_text("the user's own")
+    for _ in range(2):
+        assert f"as {saved}-2.trace" in winnow("show", saved).stderr
+    assert Path(f"{saved}.trace").read_text() == "the user's own"
+
+
 def test_one_fixed_bug_whose_trace_is_past_the_retention_does_not_stop_regress(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
