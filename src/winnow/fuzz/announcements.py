@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from winnow.fuzz.terrain import Terrain
 from winnow.protocols.southbound import SOUTHBOUND
+from winnow.trace.scenarios.fairness import CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
@@ -76,7 +77,7 @@ class Announcements:
             # A replica that is paused or cut off still has its switches, and no settle shows it.
             # It swallows their announcements until the others take over, which may take `grace`.
             is_deaf = bool(_left_deaf(self._lines))
-            calm_from_s = now_s + self._grace_s / (1 if is_deaf else 3)
+            calm_from_s = now_s + self._grace_s * (1 if is_deaf else CALM_IN_GRACES)
             self._calm_from_s = max(self._calm_from_s, calm_from_s)
         if any(line.do == "drop" for line in self._lines):
             for line in filter(_reconnects, self._lines):

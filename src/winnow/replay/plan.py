@@ -82,6 +82,18 @@ class ReplayPlan(Struct, frozen=True):
                 edge = Edge(rule, number, since, each.first, each.then, each.wait_s)
                 yield PlacedEdge(edge, at, place)
 
+    def edges_of_calm(self) -> Iterator[PlacedEdge]:
+        """Yields the waits that are there to let the controller hear of a host's move."""
+        own_s = {each.cue: each.edge.seconds for each in self.edges if each.place == "wait"}
+        for at, cue in enumerate(self.cues):
+            if cue.calm_s > own_s.get(at, 0.0):
+                yield PlacedEdge(Edge("wait", cue.number or 0, seconds=cue.calm_s), at, "wait")
+
+
+def keeping_its_calm(cue: Cue) -> Cue:
+    is_too_soon = cue.line.wait_s < cue.calm_s
+    return replace(cue, line=replace(cue.line, wait_s=cue.calm_s)) if is_too_soon else cue
+
 
 def stored_plan(trace: Trace | Cover) -> ReplayPlan | None:
     """Returns the replay plan (the inputs, and what each waits for) that is stored in a replay's
@@ -171,7 +183,7 @@ def as_played(plan: ReplayPlan) -> ReplayPlan:
         master = None if cue.master is None else int(rename(cue.master))
         leaders = {role: int(rename(holder)) for role, holder in cue.leaders.items()}
         line = renamed_line(with_waits_of(variant, cue.line), rename)
-        cues.append(replace(cue, line=line, master=master, leaders=leaders))
+        cues.append(keeping_its_calm(replace(cue, line=line, master=master, leaders=leaders)))
     edges = []
     for placed in plan.edges:
         edge, rename = placed.edge, renamings[placed.cue]

@@ -1,6 +1,6 @@
 """Plays the plan of one replay on a running controller, and judges whether the bug came back."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager
 from itertools import pairwise
 
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from winnow.replay.attempt import MAX_LISTED_EDGES, ON_THE_WAY, Attempt, Tally
 from winnow.replay.departures import explain_miss
 from winnow.replay.learn.leadership import is_unsettling
-from winnow.replay.plan import ReplayPlan
+from winnow.replay.plan import ReplayPlan, keeping_its_calm
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
@@ -95,6 +95,9 @@ class ReplayPlayer(Player):
             sought = run.sought and run.sought.invariant
             run.end_with(min(self._passed, key=lambda each: each.invariant != sought))
             self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
+
+    def play(self, cues: Iterable[Cue]) -> None:
+        super().play(map(keeping_its_calm, cues))
 
     def _may_go_on(self) -> bool:
         is_stopped = self._drift or self.has_had_enough()

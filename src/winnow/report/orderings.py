@@ -88,7 +88,8 @@ def _planned(trace: Trace) -> list[OrderingMark]:
     plan, records = as_played(stored), trace.records
     inputs = {each.number: at for at, each in enumerate(records) if isinstance(each, Input)}
     positions = [None if cue.number is None else inputs.get(cue.number) for cue in plan.cues]
-    edges = sorted((*plan.edges, *plan.edges_of_extras()), key=lambda each: each.cue)
+    unlisted = *plan.edges_of_extras(), *plan.edges_of_calm()
+    edges = sorted((*plan.edges, *unlisted), key=lambda each: each.cue)
     return [_mark(plan, placed, positions, records) for placed in edges]
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.absent import with_victims_fitted
+from winnow.replay.derive.calm import with_calm_before_moves
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
 from winnow.replay.derive.writing import cues_of, with_edges, with_extras, without_settles_before
@@ -104,6 +105,8 @@ class Planner:
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         cues, placed = with_edges(cues, edges, self._burst_of)
+        violation = self._trace.summary.violation
+        cues = with_calm_before_moves(cues, study.bursts, violation, study.habits)
         if extras:
             cues, placed = with_extras(cues, placed, extras, self._first_free_number)
         if not study.has_local_stores:
@@ -113,7 +116,7 @@ class Planner:
             tuple(cues),
             tuple(placed),
             study.habits,
-            self._trace.summary.violation,
+            violation,
             study.profile,
             study.has_steady_master,
             seeds=self._trace.header.seeds if subsequence.seeds is None else subsequence.seeds,

@@ -41,6 +41,7 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     leaders: dict[str, int] = {}  # who then held each of the target's own roles
     role: str | None = None  # the one that this input follows, in place of the master
     is_extra: bool = False  # the recording does not have this line
+    calm_s: float = 0.0  # no variation may make its wait shorter (replay/derive/calm.py)
 
     @property
     def leader(self) -> int | None:
