@@ -55,7 +55,7 @@ from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.outcome import EXCUSES, Reason, RunOutcome, Trouble
 from winnow.trace.output import OUTPUT, pack_output
-from winnow.trace.sameness import is_due_to_moves, same_violation, with_followed_first
+from winnow.trace.sameness import same_violation, with_followed_first
 from winnow.trace.saving import CannotSaveError, save, saving
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line
@@ -149,12 +149,7 @@ class Run:
         switches = {line.switch or (line.selector and line.selector.switch) for line in lines}
         suspects = tuple(sorted(f"switch {switch}" for switch in switches if switch))
         witnesses = tuple(
-            replace(
-                each,
-                made_by=self._makers.get((each.kind, each.place)),
-                is_unheard=is_due_to_moves(each, self._unheard.hosts),
-                is_heard_by_minority=is_due_to_moves(each, self._unheard.by_minority),
-            )
+            replace(self._unheard.marked(each), made_by=self._makers.get((each.kind, each.place)))
             for each in violation.witnesses
         )
         violation = Violation(violation.invariant, witnesses, numbers[-1], numbers[0], suspects)

@@ -11,6 +11,9 @@ move in the middle of that handover is announced to a master that is just steppi
 
 And if a host moves on to another switch before its last announcement has been handled, the two may
 be read in either order. The older one then takes the place of the newer.
+
+A move is also unheard if the switch's tables drop the announcement. That may be the bug itself, so
+it is told apart from a move to a switch that has only just connected, or is not connected at all.
 """
 
 from collections.abc import Iterable, Iterator
@@ -20,7 +23,10 @@ from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, Message, Record, Settle
+from winnow.trace.sameness import with_unheard_moves
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.violation import Witness
 
 
 def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
@@ -59,10 +65,15 @@ class UnheardMoves:
         self.hosts: set[str] = set()
         # Those of `hosts` whose move only a cut-off or deposed replica heard.
         self.by_minority: set[str] = set()
+        self.unreported: set[str] = set()  # those of `hosts` whose switch's tables were silent
         self.raced: set[str] = set()  # the hosts of which two announcements have ever raced
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
+        self._disturbed: set[int] = set()  # the switches that may have connected in this burst
+
+    def marked(self, witness: Witness) -> Witness:
+        return with_unheard_moves(witness, self.hosts, self.by_minority, self.unreported)
 
     def note_input(self, line: Line, position: int) -> None:
         """Updates which hosts' moves the controller cannot have heard of.
@@ -72,15 +83,22 @@ class UnheardMoves:
         testbed = self._testbed
         for each in self._in_this_burst.values():
             each.is_calm &= line.do.startswith(("link-", "port-", "host-"))
+        if line.switch is not None and line.port is None and KINDS[line.do].rewires:
+            self._disturbed.add(line.switch)
+        elif line.replica is not None:
+            self._disturbed.update([line.switch] if line.switch else testbed.network.switches)
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
             self.by_minority.discard(line.host)
+            self.unreported.discard(line.host)
             earlier = self._in_this_burst.pop(line.host, None)
             if line.switch is not None and self._is_announced_once(line):
                 if earlier and earlier.switch != line.switch and self._may_be_pending(earlier):
                     self.hosts.add(line.host)
                     self.raced.add(line.host)
                 told = self._told_since(position)
+                if not told and self._is_steady(line.switch):
+                    self.unreported.add(line.host)
                 if self._has_masters:  # a replica that is not the master may rightly ignore the ARP
                     told &= {testbed.network.master_of(line.switch)}
                 # A replica with a fast clock may take a live peer for dead, and take over from it.
@@ -108,6 +126,14 @@ class UnheardMoves:
                 self.by_minority.add(host)
         self._has_masters |= self._testbed.network.leading_replica() is not None
         self._in_this_burst.clear()
+        self._disturbed.clear()
+
+    def _is_steady(self, switch: int) -> bool:
+        """Whether the controller has had a settle in which to set this switch's tables up."""
+        master = self._testbed.network.master_of(switch)
+        replicas = [master] if self._has_masters else range(len(self._testbed.control_ports))
+        is_heard = any(it is not None and self._is_listening(switch, it) for it in replicas)
+        return is_heard and switch not in self._disturbed
 
     def _is_announced_once(self, move: Line) -> bool:
         """Whether the controller has only one chance to learn of this move. It has more if the host

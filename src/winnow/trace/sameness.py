@@ -34,6 +34,8 @@ from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Wit
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
 _MISROUTED = frozenset(("empty-port", "dead-port", "wrong-host", "ingress-port"))
 _SEEKS_A_HOST = _MISROUTED - {"ingress-port"}
+# Frames may end so if their sender or addressee is not where the controller takes it to be.
+_UNROUTED = frozenset(("no-entry", "drop-entry", "not-passed-on", "dead-switch"))
 # These happen at a link or switch that an input took down, so their place cannot differ by chance.
 _DEAD = frozenset(("dead-link", "dead-switch"))
 
@@ -141,7 +143,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     is_one_entry = bool(one.entry) and (one.place, one.entry) == (other.place, other.entry)
     is_one_drop = is_one_entry and {one.kind, other.kind} == {"drop-entry", "not-passed-on"}
     is_alike = is_one_drop or manner_of(one) == manner_of(other)
-    if not is_alike or _deafness(other) > _deafness(one):
+    if not is_alike or _has_heard_less(one, other):
         return _Likeness.NONE
     if recorded.invariant == "crash":
         return _Likeness.SAME_PLACE if is_one_crash(one, other) else _Likeness.NONE
@@ -192,20 +194,39 @@ def _has_the_same_words(recorded: Witness, seen: Witness) -> bool:
     return is_same or differ_only_in_noise(recorded, seen)
 
 
-def _deafness(witness: Witness) -> int:
-    """Rates how far Winnow's own faults kept the controller from hearing of a host's move: 0 if it
-    heard, 1 if only a cut-off replica did, 2 if none did. A replay in which it heard less than in
-    the recording does not show the same bug, since a correct controller would fail there too.
+def _has_heard_less(recorded: Witness, seen: Witness) -> bool:
+    """Whether something kept the controller from hearing of a host's move in a replay, and not in
+    the recording. Such a replay does not show the same bug, since a correct controller would fail
+    there too. If Winnow's faults kept the recorded move from every replica, nothing can be worse.
     """
-    return 0 if not witness.is_unheard else 1 if witness.is_heard_by_minority else 2
+    then, now = ((it.is_heard_by_minority, it.is_unreported) for it in (recorded, seen))
+    return seen.is_unheard and not (recorded.is_unheard and then in (now, (False, False)))
 
 
 def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:
-    """Whether this evidence of a violation shows just what must happen if the controller does not
-    know that these hosts have moved: frames for them go to their old ports.
+    """Whether this evidence of a violation shows just what may happen if the controller does not
+    know that these hosts have moved: frames for them go to their old ports, or frames for them or
+    from them have no route.
     """
     addressees = set(witness.addressees or witness.hosts[1:2])
-    return witness.kind in (*_MISROUTED, "leak") and bool(addressees) and addressees <= hosts
+    is_for_them = bool(addressees) and addressees <= hosts
+    if witness.kind in _UNROUTED:
+        return is_for_them or not hosts.isdisjoint(witness.hosts[:1])
+    return witness.kind in (*_MISROUTED, "leak") and is_for_them
+
+
+def with_unheard_moves(
+    witness: Witness, hosts: Set[str], by_minority: Set[str], unreported: Set[str]
+) -> Witness:
+    """Notes in a witness whether the unheard moves of `hosts` explain it, and why they were so."""
+    if witness.kind in _UNROUTED:  # then the missing entries are the harm itself
+        hosts, unreported = hosts - unreported, set()
+    return replace(
+        witness,
+        is_unheard=is_due_to_moves(witness, hosts),
+        is_heard_by_minority=is_due_to_moves(witness, by_minority),
+        is_unreported=is_due_to_moves(witness, unreported),
+    )
 
 
 def harm_of(witness: Witness) -> str:

@@ -61,9 +61,10 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     # The number of the input that took the dead link or switch down, or that moved the reached
     # host.
     made_by: int | None = None
-    # Winnow's own faults had kept the controller from hearing that the addressees had moved.
+    # The controller cannot have heard that the addressees, or the sender, had moved.
     is_unheard: bool = False
     is_heard_by_minority: bool = False  # only a replica that was cut off heard of the move
+    is_unreported: bool = False  # the switch was connected, but its tables did not report the move
     last_words: LastWords | None = None  # of a crash
     is_real: bool = False  # a host really sent the frame, so the tables alone may not show the harm
     # In a replay: the recorded harm, if the same mistake did this one (replay/elsewhere.py).

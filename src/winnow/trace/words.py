@@ -169,7 +169,11 @@ def describe_evidence(witness: Witness) -> list[str]:
     """
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
     parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
-    if witness.is_unheard:
+    if witness.is_unreported:
+        parts["note"] = (
+            "the tables of the host's new switch sent the controller no word of its move"
+        )
+    elif witness.is_unheard:
         parts["note"] = (
             "the replica that had to act on the host's move was down or cut off, or the move "
             "raced with the one before"

@@ -34,7 +34,7 @@ def with_calm_before_moves(
     if not (sought and is_due_to_moves(harm := sought.witnesses[0], moves.keys())):
         return calmed
     marks = _marks_of(cues, bursts)
-    for move in (moves[host] for host in harm.addressees or harm.hosts[1:2]):
+    for move in (moves[host] for host in {*harm.addressees, *harm.hosts[:2]} & moves.keys()):
         upsets = (at for at in range(move) if _upsets(cues[at].line))
         left_s = CALM_IN_GRACES * habits.grace_s
         for at in range(move, max(upsets, default=move), -1):
