@@ -7,6 +7,7 @@ from collections.abc import Mapping
 import pytest
 
 from tests.testbed.processes.test_crash import python
+from tests.trace.test_signal_dumps import GLOG
 from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.pairs import PairedReplays
 from winnow.replay.attempt import Attempt
@@ -56,6 +57,7 @@ def verdicts(
         (f"{CAUGHT}\nERROR a call was cancelled", f"{CAUGHT}\nERROR the pool is closed", 1),
         (f"no route\n{CAUGHT}", f"no route\n{python('close', 'EOFError')}", 1),
         ("ERROR a peer is slow", "", SEGFAULT),
+        (GLOG.format("Cost"), GLOG.format("Reroute"), SEGFAULT),
     ],
     ids=[
         "it lacks a caught stack",
@@ -66,6 +68,7 @@ def verdicts(
         "another error after a stack",
         "another stack in its shutdown",
         "a segfault without an earlier error",
+        "a segfault whose function has been inlined",
     ],
 )
 def test_a_crash_that_keeps_its_rate_and_changes_only_its_remarks_is_not_fixed(
@@ -103,6 +106,11 @@ def test_a_true_fix_passes_beside_another_crash_since_the_two_together_come_less
     fixed: str, other: str
 ) -> None:
     assert verdicts({fixed: 0.5, other: 0.5}, {other: 0.5})["fixed"] >= 19
+
+
+def test_the_true_fix_of_a_segfault_passes_beside_one_in_another_function() -> None:
+    fixed, other = (GLOG.format(name) for name in ("Reroute", "Account"))
+    assert verdicts({fixed: 0.5, other: 0.5}, {other: 0.5}, SEGFAULT)["fixed"] >= 19
 
 
 def test_a_declared_name_lets_the_fix_of_a_rare_crash_pass_beside_a_commoner_one() -> None:

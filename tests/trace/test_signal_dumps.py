@@ -2,13 +2,15 @@
 
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from tests.testbed.judging.test_logged_violations import judged
 from winnow.testbed.processes.crash import crash_violation
-from winnow.trace.sameness import may_be_same_crash, same_violation
+from winnow.trace.sameness import same_violation
 from winnow.trace.violation import Violation
 
 PYTHON = """
@@ -84,5 +86,69 @@ def test_a_hang_that_a_watchdog_aborts_is_one_crash_wherever_it_was_interrupted(
     assert same_violation(*(crash_violation(0, -6, log) for log in stacks))
 
 
-def test_a_segfault_in_another_function_may_be_the_bug_since_builds_inline_differently() -> None:
-    assert may_be_same_crash(segfault(GLOG.format("Cost")), segfault(GLOG.format("Reroute")))
+CYCLE = ["walk", "visit", "edge", "relax", "weigh"]
+
+
+def recursing(functions: list[str], first: int, depth: int) -> list[str]:
+    return [functions[(first + at) % len(functions)] for at in range(depth)]
+
+
+def of_glibc(stack: list[str]) -> Violation:
+    frames = ["./ctl(dump+0x25)[0x55d0]", "/lib/libc.so.6(+0x3c050)[0x7f3a]"]
+    return segfault("\n".join([*frames, *(f"./ctl({it}+0x9)[0x55d0]" for it in stack[:10])]))
+
+
+def of_faulthandler(stack: list[str]) -> Violation:
+    frames = (f'  File "a.py", line 3 in {it}' for it in stack[:100])
+    return segfault("\n".join(["Current thread 0x7f:", *frames, "  ..."]))
+
+
+def of_glog(stack: list[str]) -> Violation:
+    frames = (f"    @           0x412eb1 Table::{it}(int)" for it in stack[:32])
+    return segfault("\n".join([GLOG.format(stack[0]), *frames]))
+
+
+def of_java(stack: list[str]) -> Violation:
+    frames = (f"\tat Routes.{it}(Routes.java:3)" for it in stack)
+    return crash_violation(
+        0, 1, ['Exception in thread "main" java.lang.StackOverflowError', *frames]
+    )
+
+
+def of_a_sanitizer(stack: list[str]) -> Violation:
+    frames = (f"    #{at} 0x561e in {it} /src/a.c:3" for at, it in enumerate(stack[:248]))
+    summary = f"SUMMARY: AddressSanitizer: stack-overflow /src/a.c:3 in {stack[0]}"
+    return crash_violation(0, 1, [*frames, "", summary, "==13635==ABORTING"])
+
+
+def of_a_java_thread(stack: list[str]) -> Violation:
+    frames = (f"\tat Routes.{it}(Routes.java:3)" for it in stack)
+    death = judged("\n".join(['Exception in thread "a" java.lang.StackOverflowError', *frames, ""]))
+    assert death
+    return death
+
+
+@pytest.mark.parametrize(
+    "crash", [of_glibc, of_faulthandler, of_glog, of_java, of_a_java_thread, of_a_sanitizer]
+)
+def test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes(
+    crash: Callable[[list[str]], Violation],
+) -> None:
+    recorded = crash(recursing(CYCLE, 0, 1024))
+    assert same_violation(recorded, crash(recursing(CYCLE, 2, 1024)))
+    assert same_violation(recorded, crash(["count", *recursing(CYCLE, 3, 1024)]))
+    assert not same_violation(recorded, crash(recursing(["expire", "renew"], 0, 1024)))
+    assert not same_violation(recorded, crash(["expire", "walk", "main"]))
+
+
+@pytest.mark.parametrize("crash", [of_glibc, of_faulthandler, of_glog])
+def test_two_segfaults_below_one_recursion_that_ends_are_two_crashes(
+    crash: Callable[[list[str]], Violation],
+) -> None:
+    assert not same_violation(*(crash([it, *["walk"] * 7, "main"]) for it in ("cost", "expire")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ten frames show no recursion")
+def test_a_stack_overflow_is_one_crash_though_its_cycle_is_longer_than_its_handler_prints() -> None:
+    cycle = [f"step{number}" for number in range(12)]
+    assert same_violation(*(of_glibc(recursing(cycle, first, 1024)) for first in (0, 2)))

@@ -41,6 +41,8 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
         return is_same_crash(recorded, seen)
     if None not in (then.declared, now.declared) and (then.declared or now.declared):
         return (then.process, then.declared) == (now.process, now.declared)
+    if is_one_overflow(recorded, seen):
+        return True
     if len({then.interrupted, now.interrupted} - {""}) > 1:
         return False
     if is_same_crash(recorded, seen):
@@ -55,6 +57,12 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
         _reworded(now, rewording), folded=now.folded and _reworded(now.folded, rewording)
     )
     return is_same_crash(recorded, replace(seen, last_words=reworded))
+
+
+def is_one_overflow(recorded: Witness, seen: Witness) -> bool:
+    """Whether one recursion has filled the stack in both, whichever function was its last."""
+    then, now = _words_of(recorded), _words_of(seen)
+    return then.process == now.process and not set(then.recursion).isdisjoint(now.recursion)
 
 
 def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:

@@ -26,6 +26,7 @@ from msgspec.structs import replace
 from winnow.trace.crash_names import (
     differ_only_in_noise,
     is_one_crash,
+    is_one_overflow,
     noise_in_words,
 )
 from winnow.trace.crashes import are_unrelated, has_no_words_of_its_own
@@ -52,15 +53,8 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
 
 
 def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
-    """Whether two crashes differ, but only in last lines that may be mere remarks, or in the
-    function of a segfault, which a compiler may have inlined.
-    """
-    then, now = recorded.witnesses[0], seen.witnesses[0]
-    if (words := now.last_words) and words.interrupted:
-        anywhere = replace(now, last_words=replace(words, interrupted=""))
-        is_near = same_violation(recorded, replace(seen, witnesses=(anywhere,)))
-    else:
-        is_near = has_no_words_of_its_own(then, now)
+    """Whether two crashes differ, but only in last lines that may be mere remarks."""
+    is_near = has_no_words_of_its_own(recorded.witnesses[0], seen.witnesses[0])
     return is_near and not same_violation(recorded, seen)
 
 
@@ -191,7 +185,7 @@ def _has_the_same_words(recorded: Witness, seen: Witness) -> bool:
     # An exception's message cannot always be read, and is then left out.
     lacks_its_message = recorded.kind == "uncaught" and ": " not in less.partition(" in ")[2]
     is_same = less == more or (lacks_its_message and more.startswith(f"{less}:"))
-    return is_same or differ_only_in_noise(recorded, seen)
+    return is_same or is_one_overflow(recorded, seen) or differ_only_in_noise(recorded, seen)
 
 
 def _has_heard_less(recorded: Witness, seen: Witness) -> bool:

@@ -11,23 +11,30 @@ These three all name `reroute`. They are of Python's faulthandler, glibc's `back
     ./ctl(reroute+0x9)[0x55d0]
 
     PC: @ 0x412eb1 reroute()
+
+A stack overflows in whichever function of a recursion meets its end, which is chance. So such a
+crash is known by all of them, also where Java or a sanitizer reports it.
 """
 
 import re
 import signal
+from collections import Counter
 from collections.abc import Sequence
-from itertools import dropwhile
+from itertools import dropwhile, groupby
 
 from winnow.trace.crashes import SHORTENED_LINE, frame_in
 
 # An instruction raises these. Any other may come from a watchdog, and find a process anywhere.
 FAULTS = signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL
+OVERFLOW = re.compile(r"\bStackOverflowError\b|Sanitizer: stack-overflow\b")
 
 _MOST_LINES = 400
+_MOST_FUNCTIONS = 32
 _PYTHON_STACK = re.compile(r"^Current thread 0x.*:\n((?:  File .*\n)+)", re.MULTILINE)
 _GLIBC_FRAME = re.compile(r"(?<![^\s/])(?P<file>[^\s(/]*)\((?P<function>\w*)\+0x\w+\) ?\[0x\w+\]$")
 # glibc's inner functions differ between processors, as __strlen_avx2 and __strlen_evex do.
 _GLOG_PLACE = re.compile(r"^PC: @ +0x\w+ +(?:\(unknown\) +)?(?!_)([\w:~]+)", re.MULTILINE)
+_ADDRESSED_FRAME = re.compile(r" +(?:#\d+|@) +0x\w+ +(?:in |\d+ +)?(?P<function>[\w:~]*)")
 _C_LIBRARY = re.compile(r"lib(?:c|pthread|stdc\+\+|gcc_s)[.-]")
 
 
@@ -36,12 +43,32 @@ def interrupted_function(log: Sequence[str]) -> str:
     lines = [line[:SHORTENED_LINE] for line in log[-_MOST_LINES:]]
     text = "".join(f"{line}\n" for line in lines)
     if stacks := _PYTHON_STACK.findall(text):
-        as_in_a_traceback = re.sub(r"(, line \d+) in ", r"\1, in ", stacks[-1])
-        frames = filter(None, map(frame_in, as_in_a_traceback.splitlines()))
+        frames = filter(None, map(_frame_in_any_stack, stacks[-1].splitlines()))
         return next((function for function, is_own in frames if is_own), "")
     if places := _GLOG_PLACE.findall(text):
         return str(places[-1])
     return _below_the_handler(lines)
+
+
+def endless_recursion(log: Sequence[str]) -> tuple[str, ...]:
+    """The program's own functions in a stack that repeats itself for as far as it is printed."""
+    frames = (_frame_in_any_stack(line[:SHORTENED_LINE]) for line in log)
+    stacks = [[*filter(None, run)] for is_stack, run in groupby(frames, bool) if is_stack]
+    for stack in reversed(stacks):
+        times = Counter(stack)
+        repeated = [at for at, frame in enumerate(stack) if times[frame] > 1]
+        if 2 * len(repeated) > len(stack) and repeated[-1] == len(stack) - 1:
+            own = {function for function, is_own in stack[repeated[0] :] if is_own}
+            return tuple(sorted(own)[:_MOST_FUNCTIONS])
+    return ()
+
+
+def _frame_in_any_stack(line: str) -> tuple[str, bool] | None:
+    """Like `frame_in`. A function with no name goes by its address, and counts as a library's."""
+    if frame := _GLIBC_FRAME.search(line) or _ADDRESSED_FRAME.match(line):
+        function, address = frame["function"], line.partition("0x")[2]
+        return function or address, bool(function) and not _C_LIBRARY.search(line)
+    return frame_in(re.sub(r"(, line \d+) in ", r"\1, in ", line))
 
 
 def _below_the_handler(lines: Sequence[str]) -> str:

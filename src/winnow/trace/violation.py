@@ -44,6 +44,7 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     remarks: str | None = None
     absent: tuple[str, ...] = ()  # the recorded lines among those that merely never came back
     interrupted: str = ""  # the function in which a fatal signal came, if a handler has printed it
+    recursion: tuple[str, ...] = ()  # the functions that called each other until the stack was full
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

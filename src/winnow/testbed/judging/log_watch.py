@@ -3,13 +3,16 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.judging.uncaught import MOST_LINES, DeathReader, read_uncaught
 from winnow.testbed.processes.log_files import CutLine, LinePattern
 from winnow.testbed.processes.output import without_colours
 from winnow.trace.crashes import SHORTENED_LINE, detailed_name_of, masked
+from winnow.trace.signal_dumps import OVERFLOW, endless_recursion
 from winnow.trace.targets.target import NEVER, Target
-from winnow.trace.violation import Violation, Witness
+from winnow.trace.violation import LastWords, Violation, Witness
 
 _LONGEST_QUOTE = 300
 
@@ -91,4 +94,7 @@ class LogWatch:
         witness = Witness(
             kind, prefix + place, text, patterns=sighting.patterns, coarse_place=prefix + coarse
         )
+        if kind == "uncaught" and OVERFLOW.search(text):
+            words = LastWords(witness.place, prefix, recursion=endless_recursion(sighting.lines))
+            witness = replace(witness, last_words=words)
         return Violation(sighting.invariant, (witness,))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.testbed.processes.log_files import LinePattern
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash, with_details
-from winnow.trace.signal_dumps import FAULTS, interrupted_function
+from winnow.trace.signal_dumps import FAULTS, OVERFLOW, endless_recursion, interrupted_function
 from winnow.trace.violation import Violation, Witness
 
 _LONGEST_NAME = 200
@@ -42,6 +42,8 @@ def crash_violation(
     last_words = with_details(reading.last_words, log, stale_lines)
     interrupted = interrupted_function(log[stale_lines:]) if -exit_status in FAULTS else ""
     last_words = replace(last_words, process=process, declared=name, interrupted=interrupted)
+    if -exit_status in FAULTS or OVERFLOW.search(reading.error):
+        last_words = replace(last_words, recursion=endless_recursion(log[stale_lines:]))
     return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
 
 
