@@ -14,4 +14,17 @@
 
 **What is left.** An independent attempt to break the fix found two cases that 8c64a323 had right. A remark that one shutdown in ten makes still costs the result. Its runs are those of a rare bug's complaint, so to excuse it would certify the commoner bug in that one's place. And on another build the remark must still come back, so the check of a fix is inconclusive where the bug is still there. Replays of the recorded build could settle that, for which there was no time.
 
-**Test.** `test_a_crash_comes_back_without_a_remark_that_is_never_made_again` and the three after it, and `tests/replay/test_crash_corpus.py`.
+Three cures for the first case were then tried on the corpus, with these two cases added. Each buys the result with false hits, so none was kept.
+
+- A trigger logs "link fault", and then one bug says "no route" before the farewell, and another nothing.
+- The same, with the first line marked ERROR and the complaint marked WARNING.
+
+| Cure | Remarks that it mends | New false hits |
+|---|---|---|
+| A line stays absent though a crash has said it again | all | both, and two of the corpus |
+| What follows a line of both crashes is the shutdown's chatter | those after the complaint | both |
+| So is only a warning that follows an error of both | those that are marked so | the second |
+
+`winnow verify` can make no runs, so only the last two could help it with a result of 8c64a323. It goes on refusing one whose replays mostly lack a recorded line.
+
+**Test.** `test_a_crash_comes_back_without_a_remark_that_is_never_made_again` and the three after it, and `tests/replay/test_crash_corpus.py`. `test_verify_takes_a_result_of_8c64a323_whose_replays_make_a_remark_only_at_times` is expected to fail.

@@ -16,6 +16,7 @@ from winnow.replay.graph import END
 from winnow.trace.crashes import names_in
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import may_be_same_crash, same_violation
+from winnow.trace.violation import Violation
 
 REMARKS_AND_LIVES = """
     def react(switch):
@@ -74,6 +75,30 @@ def test_verify_refuses_a_stored_result_whose_replays_lack_a_recorded_line(tmp_p
     checked = replace(checked, certificate=replace(checked.certificate, original=original))
     with pytest.raises(CertificateError, match="last lines are not the recorded ones"):
         check_recorded_crash(checked)
+
+
+@pytest.mark.xfail(strict=True, raises=CertificateError, reason="it reads like a rare complaint")
+def test_verify_takes_a_result_of_8c64a323_whose_replays_make_a_remark_only_at_times(
+    tmp_path: Path,
+) -> None:
+    """That version noted no remarks. The recording has this one, and so do two of five replays."""
+    checked = verified(read_trace(result_of(tmp_path, REMARKS_AND_LIVES)))
+
+    def as_stored(has_remark: bool) -> Violation:
+        remark = "WARNING a call was cancelled\n" * has_remark
+        violation = crash(f"ERROR no route\n{remark}INFO shutting down")
+        (witness,) = violation.witnesses
+        assert witness.last_words
+        witness = replace(witness, last_words=replace(witness.last_words, remarks=None))
+        return replace(violation, witnesses=(witness,))
+
+    logs = {
+        number: replace(log, summary=replace(log.summary, violation=as_stored(at < 2)))
+        for at, (number, log) in enumerate(checked.logs.items())
+    }
+    original = replace(checked.certificate.original, violation=as_stored(has_remark=True))
+    certificate = replace(checked.certificate, original=original)
+    check_recorded_crash(replace(checked, certificate=certificate, logs=logs))
 
 
 def test_a_remark_is_known_though_its_id_happens_to_have_no_digit() -> None:
