@@ -221,6 +221,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Stopped replays added up over a takeover](bugs/stragglers-added-up-over-a-takeover.md)
 - [A farm on a full bucket said that it accepted work](bugs/a-full-bucket-raised-no-alarm.md)
 - [A test's paused bucket still answered](bugs/a-paused-bucket-still-answered.md)
+- [A new farm with workers counted as used](bugs/a-new-farm-with-workers-counted-as-used.md)
+- [A control run that is stopped for another job costs the verdict](bugs/a-stopped-control-run-costs-the-verdict.md)
 - [A confirmed merge did nothing](bugs/a-confirmed-merge-did-nothing.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A later timer passed for a fix of a result that repeats](bugs/a-later-timer-passed-in-too-few-rounds.md)

@@ -32,7 +32,8 @@ from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.operate import backup, revocations
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
-from winnow.farm.records.catalog import Catalog
+from winnow.farm.records import roster
+from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.roster import Roster
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.records.trace_registry import Deleted
@@ -287,6 +288,23 @@ async def test_the_retention_frees_a_trace_that_a_restore_saved_past_its_tombsto
     assert holders(rig, trace)
     await sweep()
     await until(lambda: not holders(rig, trace), 60)
+
+
+async def test_a_farm_that_has_only_listed_its_workers_is_unused(rig: Rig, tmp_path: Path) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().coordinator.access
+    await back_up(access, saved)
+
+    async def list_a_worker() -> None:
+        async with rig.client() as storage:
+            version = (await patiently(partial(storage.ledger.read, roster.LOG))).version
+            await patiently(partial(append_settled, storage.ledger, roster.LOG, b"{}", version))
+
+    await list_a_worker()
+    await restore(access, saved, may_replace=False)
+    await submit(rig, a_trace(0), "key")
+    await list_a_worker()
+    with pytest.raises(BadInputError, match="--replace"):
+        await restore(access, saved, may_replace=False)
 
 
 async def test_a_restore_does_not_take_a_farm_that_does_not_show_its_ledger_for_unused(

@@ -71,6 +71,37 @@ def test_a_short_campaign_is_checked_though_long_ones_hold_all_other_machines(
     world.run(story())
 
 
+@pytest.mark.parametrize(
+    "others",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_no_run_is_stopped_for_another_job_while_its_control_is_made(
+    fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch, others: int
+) -> None:
+    world, usual = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        is_unknown = isinstance(task.work, Fuzz) and task.work.campaign.events > ENDLESS
+        self.runs_so_far = OutcomeTally.of([RunOutcome(Reason.HANG)]) if is_unknown else None
+        return await usual(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        for _ in range(others):
+            await _fuzz(world, 1, ENDLESS)
+        await asyncio.sleep(5)
+        controlled = await _fuzz(world, 3 - others, ENDLESS + 1)
+        await world.until(lambda: len(fuzzing) == 3, within_s=10)
+        await asyncio.sleep(5)
+        (short,) = await _fuzz(world, 1, 1)
+        await world.until(lambda: world.job(short).state == "done", within_s=60)
+        await asyncio.sleep(5)
+        assert all(world.job(each).is_open for each in controlled)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize(
     "answer",

@@ -129,9 +129,9 @@ class _Stops:
         """The first few are on different machines, since a job may need several."""
         freed, voices = 0, set[str]()
 
-        def fitness(task: Assignment) -> tuple[bool, float]:
+        def fitness(task: Assignment) -> tuple[bool, bool, float]:
             spreads = len(voices) < MACHINES_TO_CERTIFY and task.worker.place.voice not in voices
-            return spreads, task.began_s
+            return spreads, not _may_await_a_control(task), task.began_s
 
         while freed < cores:
             running = (task for task in tasks if task.stop_reason is None and may_go(task))
@@ -166,6 +166,12 @@ class _Stops:
         )
         for kind, cores in picks.items():
             self._stop_some(tasks[kind], cores, lambda _: True)
+
+
+def _may_await_a_control(task: Assignment) -> bool:
+    """A run that could not be judged stays so for good if its control run is stopped."""
+    runs = task.worker.call.runs
+    return bool(runs and runs.count("unknown"))
 
 
 def _is_speculative(task: Assignment) -> bool:

@@ -34,6 +34,7 @@ from msgspec import Struct
 from winnow.farm.config import Access
 from winnow.farm.operate import revocations
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive, blobs_in_log
+from winnow.farm.records import roster
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.service import sync_folder
 from winnow.farm.storage.access import restores
@@ -427,7 +428,8 @@ def _copy_ledger(source: Path, draft: Path) -> Head:
 async def _require_unused(access: Access) -> None:
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
-    if version := max((each.head.version for each in reports.values() if each.head), default=0):
+    version = max((each.head.version for each in reports.values() if each.head), default=0)
+    if version and not await _has_only_listed_workers(access, version):
         raise BadInputError(
             f"this farm has a ledger of its own, with {version:,} writes. To drop every job and"
             " result that is not in the backup, add --replace"
@@ -441,6 +443,15 @@ async def _require_unused(access: Access) -> None:
             f"it is not known whether this farm has been used, since {unknown[0]} does not show its"
             " ledger (`winnow stores` says why). To drop whatever it holds, add --replace"
         )
+
+
+async def _has_only_listed_workers(access: Access, writes: int) -> bool:
+    """Whether so many first writes are all the roster's, which a farm makes by itself."""
+    with tempfile.TemporaryDirectory() as scratch, contextlib.suppress(StoreError):
+        async with connect(access, Path(scratch)) as storage:
+            page = await storage.ledger.read(roster.LOG)
+        return sum(each.version <= writes for each in page.appends) == writes
+    return False
 
 
 def _is_sound(path: Path) -> bool:

@@ -1,0 +1,18 @@
+# A control run that is stopped for another job costs the verdict
+
+**Found by** an independent check of a farm under load, at 6ab5cabb.
+
+**How it showed.** A build passed its limit of memory in every run, and its campaign failed as it should. If an urgent job came just after such a run, the campaign ended unjudged, 3 times of 3. It never passed.
+
+**Cause.** A run that cannot be judged counts as unknown until its control run has ended, and stays so if its worker is stopped. The youngest task is stopped first, and that is often this one.
+
+**Fix.** In part: among the tasks that may give way, one with such a run now goes last. It still goes if there is no other, which is so in the script that showed the bug.
+
+| Idea | Why not |
+|---|---|
+| Never stop such a task | In a broken build's night every worker has one, and a control can take several times `startup`. Urgent jobs would wait that long |
+| Make the run again | A hang that comes only now and then would then pass |
+
+Neither was built.
+
+**Test.** `test_no_run_is_stopped_for_another_job_while_its_control_is_made` in `tests/farm/simulation/test_standstills.py`. Its second case is expected to fail.
