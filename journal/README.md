@@ -760,6 +760,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A JUnit path in a missing folder cost the command its verdict](bugs/a-junit-path-cost-the-verdict.md)
 - [`winnow tickets` filed an issue for an unsorted entry that was named](bugs/a-named-unsorted-entry-got-an-issue.md)
 - [A night gave two counts of its lost runs](bugs/a-night-gave-two-counts-of-lost-runs.md)
+- [`winnow tickets --target` skipped a bug that was merged across projects](bugs/tickets-skipped-a-bug-merged-across-projects.md)
+- [`tickets`, `night` and `merge` ended with wrong statuses](bugs/three-commands-ended-with-wrong-statuses.md)
 - [`winnow merge` did not show the mute that it had spread](bugs/the-merge-command-did-not-show-a-mute.md)
 - [A split that took all of a merged bug's failures lost its id and notes](bugs/a-split-lost-a-merged-bugs-id.md)
 - [The check of a fix split a failure off on one machine's word](bugs/one-machine-split-a-bug.md)

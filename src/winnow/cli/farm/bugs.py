@@ -147,6 +147,9 @@ def merge(
     If INTO is muted, they are all muted. Otherwise none of them is.
     """
     client = connect()
+    if len(bugs) > 1:  # each is a request of its own, so a mistyped id must be found first
+        for bug in bugs:
+            client.bug(bug).bug.require_sorted()
     for bug in bugs:
         merged = client.merge(bug, into, key)
     finish("\n".join(_describe_record(merged)), merged)

@@ -43,6 +43,7 @@ LOOK_FOR_BUGS_EVERY_S = 30.0  # that other jobs have listed or reopened during t
 @app.command(
     epilog=example("winnow night target.toml --topology fat-tree:400 --hours 8 --junit night.xml")
 )
+@options.interrupted_by_sigterm()
 def night(
     target_path: options.TargetArgument,
     topology_specs: Annotated[

@@ -45,6 +45,8 @@ def tickets(
     token = os.environ.get("GITHUB_TOKEN", "").strip()
     if not token or not re.fullmatch(r"[\w.-]+/[\w.-]+", repository):
         raise BadInputError("name the repository as OWNER/NAME, and set GITHUB_TOKEN")
+    if not (token.isascii() and token.isprintable()):
+        raise BadInputError("GITHUB_TOKEN has a character that no token has, such as a curly quote")
     github = GitHub(os.environ.get("GITHUB_API_URL", "https://api.github.com"), repository, token)
 
     def tell(bug: Bug) -> str:
@@ -59,16 +61,12 @@ def tickets(
     client = connect()
     chosen = [client.bug(each).bug for each in bugs] if bugs else client.bugs().bugs
     for each in chosen if bugs else ():
-        if each.state == "unsorted":
-            raise BadInputError(
-                f"{each.bug} is a group of failures that have no result, so it takes no issue "
-                "(wait for their jobs, or split some off first)"
-            )
+        each.require_sorted()
     try:
         keeper = TicketKeeper(github, client.urls[0], tell, client.edit_as_seen)
     except GitHubError as error:
         raise CommandError(f"GitHub: {error}", Status.REFUSED) from error
-    for name in {each.bug: each for each in chosen if target in ("", each.target)}:
+    for name in {each.bug: each for each in chosen if not target or each.is_of(target)}:
         bug = client.bug(name).bug  # people go on editing and merging while the command runs
         if bug.bug != name:
             continue

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
-from typing import Any
+from typing import TypeVar
 
 import httpx
 import msgspec
@@ -19,6 +19,8 @@ _TIMEOUT_S = 30
 # GitHub asks for these two pauses: between writes, and after a refusal that names no time.
 _PAUSE_AFTER_A_WRITE_S = 1
 _UNNAMED_PAUSE_S = 60
+
+Shape = TypeVar("Shape")
 
 
 class GitHubError(Exception):
@@ -52,6 +54,7 @@ class Issue(Struct, frozen=True):
     state_reason: str | None = None
     closed_at: datetime | None = None
     assignees: tuple[GitHubUser, ...] = ()
+    pull_request: object = None  # GitHub lists those among the issues
 
 
 class Comment(Struct, frozen=True):
@@ -90,15 +93,14 @@ class GitHub:
         return self._issues(f"since={datetime.fromtimestamp(unix_s, UTC):%Y-%m-%dT%H:%M:%SZ}")
 
     def comments(self, issue: Issue) -> list[Comment]:
-        found = self._list(f"/{issue.number}/comments?per_page=100")
-        return [msgspec.convert(each, Comment) for each in found]
+        return [*self._list(f"/{issue.number}/comments?per_page=100", list[Comment])]
 
     def issue(self, number: int) -> Issue:
-        return msgspec.convert(self._call("GET", f"{self._issues_url}/{number}").json(), Issue)
+        return _read(self._call("GET", f"{self._issues_url}/{number}"), Issue)
 
     def create(self, title: str, body: str) -> Issue:
         fields = {"title": title, "body": body, "labels": [LABEL]}
-        return msgspec.convert(self._call("POST", self._issues_url, fields).json(), Issue)
+        return _read(self._call("POST", self._issues_url, fields), Issue)
 
     def update(self, issue: Issue, **fields: object) -> Issue:
         """Returns the issue as it then is, since GitHub may drop assignees in silence.
@@ -111,21 +113,21 @@ class GitHub:
                 raise EditedError(f"issue #{issue.number} was edited while the rate limit held")
 
         reply = self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
-        return msgspec.convert(reply.json(), Issue)
+        return _read(reply, Issue)
 
     def comment(self, issue: Issue, body: str) -> None:
         self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
 
     def _issues(self, wanted: str) -> list[Issue]:
-        found = self._list(f"?{wanted}&state=all&direction=asc&per_page=100")
-        return [msgspec.convert(each, Issue) for each in found if "pull_request" not in each]
+        found = self._list(f"?{wanted}&state=all&direction=asc&per_page=100", list[Issue])
+        return [each for each in found if each.pull_request is None]
 
-    def _list(self, path: str) -> Iterator[Any]:
+    def _list(self, path: str, page: type[list[Shape]]) -> Iterator[Shape]:
         """Yields the items of every page of a listing."""
         url: str | None = self._issues_url + path
         while url:
             reply = self._call("GET", url)
-            yield from reply.json()
+            yield from _read(reply, page)
             url = reply.links.get("next", {}).get("url")
 
     def _call(
@@ -173,6 +175,13 @@ class GitHub:
         self._sleep(self._due_pause_s)
         self._due_pause_s = None
         return True
+
+
+def _read(reply: httpx.Response, shape: type[Shape]) -> Shape:
+    try:
+        return msgspec.convert(reply.json(), shape)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise GitHubError(f"{reply.url} does not answer as GitHub's API does: {error}") from error
 
 
 def _is_refused_by_the_rate_limit(reply: httpx.Response) -> bool:

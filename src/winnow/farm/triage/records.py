@@ -10,6 +10,7 @@ from winnow.farm.ids import starting_with
 from winnow.farm.jobs import Freeze, State
 from winnow.farm.run_tally import RunTally
 from winnow.farm.teams import DEFAULT_TEAM
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
 LOG = "triage"
@@ -132,6 +133,13 @@ class Bug(Struct, frozen=True, kw_only=True):
     second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
     owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
+
+    def require_sorted(self) -> None:
+        if self.state == "unsorted":
+            raise BadInputError(
+                f"{self.bug} is a group of failures that have no result, and they may be several "
+                "bugs (wait for their jobs, or split some off first)"
+            )
 
     def is_of(self, target: str) -> bool:
         return target == self.target or target in self.other_targets

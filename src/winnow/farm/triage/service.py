@@ -268,11 +268,7 @@ class Triage:
 
     def _sorted(self, bug: str) -> Bug:
         found = self.bug(bug)
-        if found.state == "unsorted":
-            raise BadInputError(
-                f"{bug} is a group of failures that have no result, and they may be several bugs "
-                "(wait for their jobs, or split some off first)"
-            )
+        found.require_sorted()
         return found
 
     async def _record(
