@@ -89,6 +89,44 @@ def test_an_urgent_campaign_that_is_due_less_than_a_worker_starts_within_2_s(
     world.run(story())
 
 
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_an_urgent_campaign_has_its_share_within_2_s_though_long_replays_hold_all_workers(
+    fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch, coordinators: int
+) -> None:
+    world, usual = World(seed=1), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await usual(self, task, permit)
+        await asyncio.sleep(60 * isinstance(task.work, Replay))
+        return outcome
+
+    async def story() -> None:
+        await world.start(coordinators, workers=5)
+        await _submit_endless(world, 5, "a")
+        await asyncio.sleep(20)
+        await _campaigns(world, 5, ENDLESS, "a", "urgent")
+        await world.until(lambda: len(fuzzing) == 4, within_s=2)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+@pytest.mark.parametrize("cores", [1, 3])
+def test_urgent_campaigns_that_outnumber_the_workers_do_not_stop_each_other_for_ever(
+    fuzzing: list[Task], coordinators: int, cores: int
+) -> None:
+    world = World(seed=1)
+    world.trusts_one_machine = True
+
+    async def story() -> None:
+        await world.start(coordinators, workers=2, cores=4)
+        jobs = [await _campaigns(world, 1, 20 + at, "a", "urgent", cores) for at in range(10)]
+        await world.until(lambda: not any(world.job(it).is_open for it in jobs), within_s=300)
+
+    world.run(story())
+
+
 def test_a_nights_later_runs_do_not_queue_behind_the_campaigns_that_came_after_it(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

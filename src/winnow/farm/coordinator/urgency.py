@@ -59,6 +59,10 @@ class Urgency:
                 claim.urgent = max(claim.urgent, 1)
             if claim.group != CAMPAIGNS and held_jobs[claim.key].is_urgent:
                 claim.urgent = max(claim.urgent, claim.lacking)
+            if claim.group == CAMPAIGNS and claim.priority == "urgent":
+                # Only for whole runs, or those that are due less would stop each other in turn.
+                due = int(claim.share // claim.cores) * claim.cores
+                claim.urgent = max(claim.urgent, min(claim.waiting, due - claim.running))
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
             if claim.is_resuming and claim.waiting:
