@@ -421,16 +421,35 @@ def test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out(tmp_
     assert verdict_of(run(tmp_path, router(), tool, jump)) == "clean"
 
 
-def _upgraded_to_32_bits(folder: Path) -> Target:
-    """Its helper exits if the time of day is earlier than the time of the file "stamp"."""
+_EXIT, _PAUSE = 1, 29
+_STAMPS = "touch -d @$(date +%s) stamp"
+
+
+def _reader_of_32_bits(folder: Path, otherwise: int) -> Path:
+    """It exits with 1 if the time of day is earlier than the time of the file "stamp", and
+    `otherwise` makes the system call with that number.
+    """
     source = """void _start(void) {
         int now, status[22] = {0};
         __asm__ volatile("int $0x80" : "=a"(now) : "a"(106), "b"("stamp"), "c"(status) : "memory");
         __asm__ volatile("int $0x80" : "=a"(now) : "a"(13), "b"(0));
-        for (;;) __asm__ volatile("int $0x80" : : "a"(now < status[10] ? 1 : 29), "b"(1));
+        int is_early = now < status[10];
+        for (;;) __asm__ volatile("int $0x80" : : "a"(is_early ? 1 : CALL), "b"(is_early));
     }"""
-    program = compiled(folder, "-m32", "-nostdlib", "-static", "-fno-pic", source=source)
-    old = "trap 'touch -d @$(date +%s) stamp; exit' TERM; sleep 999 & wait"
+    flags = "-m32", "-nostdlib", "-static", "-fno-pic", f"-DCALL={otherwise}"
+    return compiled(folder, *flags, source=source)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no part of a start")
+def test_a_32_bit_tool_that_runs_after_the_start_up_sees_the_skipped_time(tmp_path: Path) -> None:
+    asks = f"os.system('{_STAMPS}; {_reader_of_32_bits(tmp_path, _EXIT)}') and os._exit(1)"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {asks}")
+    assert verdict_of(run(tmp_path, target, LINK_DOWN | {"wait": 20})) == "clean"
+
+
+def _upgraded_to_32_bits(folder: Path) -> Target:
+    program = _reader_of_32_bits(folder, _PAUSE)
+    old = f"trap '{_STAMPS}; exit' TERM; sleep 999 & wait"
     return upgraded_from(
         _beside(router(), ProcessSpec("helper", ("sh", "-c", old))),
         _beside(router(), ProcessSpec("helper", (str(program),))),
