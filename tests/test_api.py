@@ -32,6 +32,18 @@ def test_a_mistake_is_told_with_its_line(tmp_path: Path) -> None:
         api.record(toy_build(tmp_path / "good"), "ring:4", lines)
 
 
+@pytest.mark.parametrize(
+    "scenario",
+    [['{"do": "settle"}'], {"do": "settle"}, [{"do": "settle", "id": Path("a")}], None],
+    ids=["texts", "one line alone", "a path in a line", "none"],
+)
+def test_a_scenario_that_is_no_list_of_json_objects_is_refused(
+    scenario: Any, tmp_path: Path
+) -> None:
+    with pytest.raises(api.BadInputError, match="give a list of dictionaries"):
+        api.record(toy_build(tmp_path / "good"), "ring:4", scenario)
+
+
 @pytest.mark.parametrize("name", ["bug.trace", "fixed-bugs/bug.trace"])
 def test_pytest_fails_for_a_result_that_is_a_link_to_nowhere(tmp_path: Path, name: str) -> None:
     toy_build(tmp_path / "build")

@@ -253,7 +253,11 @@ def _lines_of(
         if isinstance(scenario, str | os.PathLike):
             path = Path(scenario)
         else:
-            path.write_text("".join(f"{json.dumps(dict(line))}\n" for line in scenario))
+            try:
+                path.write_text("".join(f"{json.dumps(dict(line))}\n" for line in scenario))
+            except (TypeError, ValueError) as error:
+                remedy = "give a list of dictionaries with the values that JSON has"
+                raise BadInputError(f"scenario: {error} ({remedy})") from error
         return load_scenario(path, topology, target.replicas, target=target)
 
 
