@@ -12,4 +12,6 @@
 
 **A second fix.** `ip link set eth1 arp off` changed nothing on such a link, so that router passed. And after `arp on`, nobody answered a correct one. ARP is now on at the router's end, with a permanent entry for each neighbour, which Winnow makes again whenever the kernel has dropped it. A port with ARP off gives no verdict. It is no violation, since static entries would make it work.
 
-**Test.** `test_a_router_that_changes_its_interface_still_reaches_its_neighbour`, `test_a_router_that_switches_arp_off_does_not_pass`, the case "no gateway" of `test_forwarding_that_the_main_table_does_not_show_gives_no_verdict`.
+An independent attempt to break that fix gave a router a wrong static entry, which Winnow overwrote, so it passed. A router's own entry for a neighbour now stays, and gives no verdict. 8c64a323 reported a black hole for it, whether it was right or wrong. `ip neighbour add` fails, since Winnow's entry is there first.
+
+**Test.** `test_a_router_that_changes_its_interface_still_reaches_its_neighbour`, `test_a_router_that_switches_arp_off_does_not_pass`, the last two cases of `test_forwarding_that_the_main_table_does_not_show_gives_no_verdict`.

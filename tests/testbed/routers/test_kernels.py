@@ -166,6 +166,11 @@ def test_a_router_that_changes_its_interface_still_reaches_its_neighbour(
         ),
         (f"{ROUTE}; echo 0 > /proc/sys/net/ipv4/ip_forward", "forwarding switched off"),
         ("ip route add default dev eth1", "a route with no gateway to 10.0.0.2"),
+        (
+            ROUTE + "; ip neighbour replace {{ links[0].neighbour_address }} dev eth1 "
+            "lladdr 02:de:ad:00:00:01 nud permanent",
+            "a static ARP entry for 100.64.1.",
+        ),
     ],
     ids=[
         "correct by a rule",
@@ -178,6 +183,7 @@ def test_a_router_that_changes_its_interface_still_reaches_its_neighbour(
         "a bridge",
         "no forwarding",
         "no gateway",
+        "a static ARP entry",
     ],
 )
 def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(

@@ -56,6 +56,7 @@ class RouterKernel:
         self._carriers = {end.port: False for end in self.plan.ends}
         self._hosts: Mapping[int, str] = {}
         self._macs = {_FIRST_INDEX + port: netlink.SHARED_MAC for port in self._carriers}
+        self._arp_entries: set[netlink.ArpEntry] = set()  # all that Winnow has made
         self._add_interfaces()
         self.stand_in_for_arp()
         netlink.subscribe_to_routes(self.news)
@@ -119,8 +120,10 @@ class RouterKernel:
         ):
             return "forwarding switched off"
         without_arp = netlink.live_interfaces_without_arp(self._near)
-        if any(_FIRST_INDEX + port in without_arp for port in self._neighbours):
+        if any(index in without_arp for index, _ in self._far_ends):
             return "ARP switched off"
+        if own := self._routers_own(netlink.fixed_neighbours(self._near)):
+            return f"a static ARP entry for {min(own)[1]}"
         devices = (
             f"the {kind} interface {name}"
             for index, name, kind in netlink.live_interfaces(self._near)
@@ -149,6 +152,10 @@ class RouterKernel:
         """The address at the far end of each port that has a host or a router there."""
         return {**self._hosts, **{it.port: it.neighbour_address for it in self.plan.links}}
 
+    @property
+    def _far_ends(self) -> set[tuple[int, str]]:
+        return {(_FIRST_INDEX + port, host) for port, host in self._neighbours.items()}
+
     def stand_in_for_arp(self) -> None:
         """ARP's timers would run in real time. So a link's far end takes whatever MAC address the
         router gives its own, and the router has a permanent entry for it. The kernel drops that
@@ -159,11 +166,16 @@ class RouterKernel:
                 self._macs[index] = mac
                 with suppress(OSError):  # the router has just deleted the interface
                     netlink.set_mac_address(self._far, index, mac)
-        far_ends = ((_FIRST_INDEX + port, host) for port, host in self._neighbours.items())
-        wanted = {netlink.ArpEntry(index, host, self._macs[index]) for index, host in far_ends}
-        for neighbour in wanted - netlink.fixed_neighbours(self._near):
-            with suppress(OSError):
-                netlink.fix_neighbour(self._near, neighbour)
+        entries = netlink.fixed_neighbours(self._near)
+        for index, host in self._far_ends - self._routers_own(entries):
+            self._arp_entries.add(entry := netlink.ArpEntry(index, host, self._macs[index]))
+            if entry not in entries:
+                with suppress(OSError):
+                    netlink.fix_neighbour(self._near, entry)
+
+    def _routers_own(self, entries: set[netlink.ArpEntry]) -> set[tuple[int, str]]:
+        """The far ends for which the router has made an entry. It may be right or wrong."""
+        return self._far_ends & {(it.interface, it.host) for it in entries - self._arp_entries}
 
     def _ports_of(self, interfaces: list[int]) -> tuple[int, ...]:
         """A route discards traffic if any of its interfaces, such as the loopback, is no port."""
