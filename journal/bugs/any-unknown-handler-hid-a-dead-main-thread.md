@@ -12,8 +12,8 @@
 
 **Cost.** A threaded script gets no verdict if its top level catches a subclass of a library's error, and logs it by a method of its own.
 
-**A second fix.** An error of the program's own or of a library still passed under an unrelated handler that logs and goes on. Winnow now follows `class` and `import` statements from both names down to Python's own classes, and rules the handler out if it is for no base of the error. That only adds a doubt where the source proves it.
+**A second fix.** An error of the program's own or of a library still passed under an unrelated handler that logs and goes on. Winnow now follows `class` and `import` statements from both names down to Python's own classes, and rules the handler out if it is for no base of the error. An independent attempt to break that fix passed under `requests.RequestException`, whose source was not found. A handler's class from such a library now goes by its name, so a correct script gets no verdict if that is another name for a base of its error.
 
-**Still open.** The same death passes if either class has no such source, as one of a C extension has not. Two other signs were rejected on paper. A main thread that waits for ever also waits so in a correct `Queue.get()`. And an audit hook from the preloaded library would see the death for sure, but would run in every Python controller at each audited call.
+**Still open.** The same death passes if the error's bases have no such source, or if an assignment names the handler's class. Two other signs were rejected on paper. A main thread that waits for ever also waits so in a correct `Queue.get()`. And an audit hook from the preloaded library would see the death for sure, but would run in every Python controller at each audited call.
 
 **Test.** `tests/testbed/judging/test_lineage.py`, and the last ten cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.

@@ -7,7 +7,7 @@ import pytest
 from winnow.testbed.judging.lineage import Lineages
 
 FILES = {
-    "app/main.py": """import socket, store.errors
+    "app/main.py": """import fast, socket, store.errors
 from store import Failure as Renamed, errors
 from fast import NativeError
 class ConfigError(Exception): ...
@@ -28,11 +28,13 @@ Retried = ConfigError, PortError
         ("PortError", "ConfigError", True),
         ("PortError", "ValueError socket.herror Renamed", True),
         ("LinkError", "PortError", True),
+        ("PortError", "NativeError WrappedError fast.errors.Refused", True),
         ("store.lease.Stale", "ConfigError", True),
         ("PortError", "LinkError", False),
         ("PortError", "ConfigError LookupError", False),
         ("PortError", "Retried", False),
-        ("PortError", "NativeError", False),
+        ("PortError", "fast.RETRIED", False),
+        ("PortError", "fast.LinkError", False),
         ("WrappedError", "ConfigError", False),
         ("store.lease.Stale", "Renamed", False),
         ("store.lease.Stale", "errors.StoreError", False),

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
 
-from winnow.testbed.judging.lineage import UNREADABLE, Lineages
+from winnow.testbed.judging.lineage import NAME_OF_A_CLASS, UNREADABLE, Lineages
 from winnow.testbed.processes.member import Member
 from winnow.testbed.processes.output import without_colours
 
@@ -28,7 +28,6 @@ _ANNOUNCEMENT = re.compile(
 _CHAINED = "During handling of the above exception", "The above exception was the direct"
 _OPTIONS_WITH_VALUES = ("-W", "-X")
 _ALIASES = {"error": "OSError", "timeout": "TimeoutError"}  # as `socket` has them
-_NAME_OF_A_CLASS = re.compile(r"_*[A-Z]+[a-z]")
 _LOGS_A_TRACEBACK = re.compile(r"exception\(|exc_info|traceback|_exc\(")
 
 
@@ -138,7 +137,7 @@ def _may_take(handler: ast.ExceptHandler, error: str, lineages: Lineages) -> boo
     if issubclass(_builtin(error) or Exception, known):
         return True
     if _builtin(error):  # which no class of the program's takes, but a tuple of classes may
-        may_take = any(not (it or _NAME_OF_A_CLASS.match(name)) for name, it in caught.items())
+        may_take = any(not (it or NAME_OF_A_CLASS.match(name)) for name, it in caught.items())
     else:
         may_take = any(it is None or issubclass(it, Exception) for it in caught.values())
     return may_take and _may_log_and_go_on(handler) and not lineages.are_unrelated(error, written)
