@@ -890,6 +890,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An upgrade to a 32-bit build lost the clock](bugs/an-upgrade-to-32-bits-lost-the-clock.md)
 - [A leftover file hid that a log had moved](bugs/a-leftover-log-hid-a-moved-one.md)
 - [A round moved a host back too soon](bugs/a-round-moved-a-host-back-too-soon.md)
+- [An image emptied the run's folder with its /tmp](bugs/an-image-emptied-the-runs-folder.md)
 - [Links without ARP gave routers wrong verdicts](bugs/links-without-arp-gave-wrong-verdicts.md)
 - [Any multicast excused a failure beside a UDP server](bugs/any-multicast-excused-a-failure.md)
 - [An early call to a peer was refused](bugs/an-early-call-to-a-peer-was-refused.md)

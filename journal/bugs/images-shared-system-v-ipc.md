@@ -8,6 +8,8 @@
 
 **Fix.** A run with images keeps its clock in a file in the run's folder, which every image has at the same path. Each start in an image has its own IPC again. Other runs keep the segment, since without namespaces a program may change its root or its user.
 
+**What failed.** An independent attempt to break that fix had a `ready` command that looks for its process's queue, and never found it. That command now joins the process's IPC: `test_a_ready_command_has_the_ipc_of_its_process_in_an_image`. Another image [deleted the clock's file](an-image-emptied-the-runs-folder.md).
+
 **Cost.** Each program of such a run makes two more system calls as it starts. Two images of one replica can no longer talk by System V IPC, as two containers cannot.
 
 **Test.** `test_a_process_in_an_image_has_its_own_ipc`, with `test_a_process_in_an_image_has_its_idle_time_skipped_and_sees_its_clock_jump`.

@@ -332,8 +332,13 @@ def _in_an_image(made: Path, folder: Path, script: str) -> Target:
         ("log = open('/keys/private', 'a')", ()),
         ("with open('/keys/private', 'a') as log: log.write('up')", ()),
         ("os.utime('/keys/private')", ()),
+        pytest.param(
+            "def complain(): print('BUG', file=open('/keys/private', 'a'))",
+            (),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks moved"),
+        ),
     ],
-    ids=["moved", "held open", "written", "touched"],
+    ids=["moved", "held open", "written", "touched", "opened only for errors"],
 )
 def test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_it(
     made: Path, tmp_path: Path, script: str, idle: tuple[str, ...]
@@ -342,6 +347,36 @@ def test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_i
     check = replace(target.check, invariants=("crash",), never=("BUG",))
     target = replace(target, logs=("/keys/private",), check=check)
     assert run(tmp_path, target, {"do": "settle"}).summary.idle_invariants == idle
+
+
+def test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used(
+    made: Path, tmp_path: Path
+) -> None:
+    target = _in_an_image(made, tmp_path, "")
+    check = replace(target.check, invariants=("crash",), never=("BUG",))
+    target = replace(target, logs=("/keys/private",), check=check)
+    trace = run(tmp_path, target, {"do": "controller-wipe", "replica": 0})
+    assert "never" in trace.summary.idle_invariants
+
+
+def _emptying_tmp(made: Path, folder: Path, script: str = "") -> Target:
+    """It does to the run's folder what `rm -rf /tmp/*` in an image would, wherever TMPDIR is."""
+    empties = "import shutil; shutil.rmtree(os.path.dirname(os.environ['STATE']), True)"
+    target = _in_an_image(made, folder, f"{empties}\n{script}")
+    return replace(target, env={"STATE": "{state_dir}"})
+
+
+def test_an_image_that_empties_its_tmp_keeps_its_files_and_its_clock(
+    made: Path, tmp_path: Path
+) -> None:
+    summary = run(tmp_path, _emptying_tmp(made, tmp_path), *RESTART).summary
+    assert (summary.outcome.ending, summary.why_real_time) == ("clean", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lies below the image's /tmp")
+def test_an_image_that_empties_its_tmp_keeps_its_state_folder(made: Path, tmp_path: Path) -> None:
+    target = _emptying_tmp(made, tmp_path, "print('said', os.path.isdir(os.environ['STATE']))")
+    assert _said(run(tmp_path, target, {"do": "settle"})) == ["True"]
 
 
 def test_a_process_in_an_image_finds_its_host_names(made: Path, tmp_path: Path) -> None:
@@ -355,6 +390,17 @@ def test_a_process_in_an_image_has_its_own_ipc(made: Path, tmp_path: Path) -> No
     target = _in_an_image(made, tmp_path, "print('said', os.readlink('/proc/self/ns/ipc'))")
     (its_ipc,) = _said(run(tmp_path, target, {"do": "settle"}))
     assert its_ipc != str(Path("/proc/self/ns/ipc").readlink())
+
+
+def test_a_ready_command_has_the_ipc_of_its_process_in_an_image(made: Path, tmp_path: Path) -> None:
+    queue = "import ctypes; assert ctypes.CDLL(None).msgget(0x5717, {}) >= 0".format
+    makes, finds = _toy_after(queue("0o3600")), [str(PYTHON), "-c", queue(0)]
+    (tmp_path / "target.toml").write_text(
+        f'[[process]]\nname = "controller"\nimage = "{made}/oci.tar"\n'
+        f"command = {json.dumps(makes)}\nready.command = {json.dumps(finds)}"
+    )
+    target = replace(load_target(tmp_path), check=toy().check)
+    assert run(tmp_path, target, *RESTART).summary.outcome.ending == "clean"
 
 
 def test_a_process_in_an_image_has_its_idle_time_skipped_and_sees_its_clock_jump(

@@ -31,7 +31,7 @@ class BuildView:
     def __init__(self, namespace: MountNamespace | None, runs_folder: Path) -> None:
         self.is_private = True  # whether no command can change a layer
         self._namespace = namespace
-        self._runs_folder = runs_folder
+        self.written = runs_folder / "written"
         self.covered: list[Path] = []
         self._numbers = count()
 
@@ -49,7 +49,7 @@ class BuildView:
         return root if self._mount_overlay(layer, own, root) else None
 
     def _new_folder(self) -> Path:
-        return self._runs_folder / "written" / str(next(self._numbers))
+        return self.written / str(next(self._numbers))
 
     def _mount_overlay(self, layer: Layer, own: Path, place: Path) -> bool:
         if self._namespace is None:

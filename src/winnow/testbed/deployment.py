@@ -130,7 +130,7 @@ class Deployment:
             options.orders_timers,
             wiring.is_private,
             options.notes_opened_files,
-            workspace.folder / "clock" if target.images else None,
+            workspace.clock_file if target.images else None,
         )
         if self.namespaces:
             self.poller.core_waits.include(self.namespaces.pid)

@@ -49,7 +49,10 @@ class ImageRoot:
         hosts = root.with_name("hosts")
         hosts.write_text(_hosts_for(layout, machine))
         shared = (*_OF_THE_KERNEL, LINE_BUFFERS, *workspace.view.covered, workspace.folder)
-        self._mounts = {each: each for each in shared if each.exists()}
+        # The run's folder is often below /tmp, which an image may empty. Nothing can remove a
+        # mount point, or reach the overlays' files under an empty folder.
+        self._mounts = {each: each for each in (*shared, workspace.clock_file) if each.exists()}
+        self._mounts[workspace.view.written] = root.with_name("empty")
         self._mounts[Path("/etc/hosts")] = hosts
         if _SHARED_MEMORY.is_dir():
             self._mounts[_SHARED_MEMORY] = root.with_name("shm")

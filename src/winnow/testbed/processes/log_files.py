@@ -202,6 +202,11 @@ class LogFile:
         """
         return self.has_existed and not self._as_shipped
 
+    def note_wipe(self) -> None:
+        """Call it once Winnow has put the build's own files back, which is no use of the log."""
+        with suppress(OSError):
+            self._as_shipped = self._as_shipped and self.find().stat()
+
     def look_for_a_writer(self) -> None:
         if self._as_shipped and is_open_for_writing(self._as_shipped):
             self._as_shipped = None

@@ -22,6 +22,7 @@ from winnow.testbed.processes.log_files import LinePattern, LogFile
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
+from winnow.testbed.processes.reaper import FELLOW_VARIABLE
 from winnow.testbed.processes.unflushed import unflushed_lines
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.trace.targets.placeholders import expand
@@ -191,6 +192,8 @@ class Member:
         pinned = self.spec.image.variables if root and self.spec.image else {}
         env |= {**self._seeds, **pinned, **context.env, **self.around.own_env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
+        if root and self.is_alive and not is_own and (pids := self.pids()):
+            env[FELLOW_VARIABLE] = str(pids[0])
         # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**context.placeholders, "pid": str(pid or "none")}
         written = (*self.around.options.wrapper, *command)
@@ -234,6 +237,8 @@ class Member:
         empty_folder(Path(self.placeholders["data_dir"]))
         if self._root:
             self._root.wipe_volumes()
+            for log in self.logs:
+                log.note_wipe()
 
     def tell_to_stop(self) -> None:
         """Sends SIGTERM to the process and all that it has started, as systemd would."""

@@ -27,6 +27,8 @@ ENTRANCE_VARIABLE = "WINNOW_ENTRANCE"
 TRACING_VARIABLE = "WINNOW_TRACING"
 # It holds the paths of an `ImageRoot`, in hex. Without it the command sees the machine's files.
 ROOT_VARIABLE = "WINNOW_ROOT"
+# It holds the id of a process in the same image, whose IPC the command is to share.
+FELLOW_VARIABLE = "WINNOW_FELLOW"
 
 _PR_SET_PDEATHSIG, _PR_CAPBSET_DROP, _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 1, 24, 36, 38
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
@@ -111,9 +113,10 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
     if host_name:
         _check(libc.unshare(_NEW_HOST_NAME))
         _check(libc.sethostname(host_name.encode(), len(host_name)))
-    os.chdir(folder)
     if root := os.environ.pop(ROOT_VARIABLE, ""):
         _enter_image(libc, *bytes.fromhex(root).split(b"\0"))
+    else:
+        os.chdir(folder)
     if int(kept_rights) & _CAP_NET_ADMIN:
         # Such rights are kept only in a user namespace that owns nothing but this network.
         _check(libc.setns(libc.ioctl(namespaces[-1], _NS_GET_USERNS), 0))
@@ -126,6 +129,9 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
     """
     sources = [os.path.realpath(each)[1:] for each in mounts[1::2]]
     _check(libc.unshare(_NEW_MOUNTS | _NEW_IPC))
+    if fellow := os.environ.pop(FELLOW_VARIABLE, ""):
+        # This fails if that one has yet to enter its image, or has ended. A later try may do.
+        libc.setns(libc.open(f"/proc/{fellow}/ns/ipc".encode(), os.O_CLOEXEC), 0)
     os.chdir("/")
     os.chroot(root)
     _set_images_modes()

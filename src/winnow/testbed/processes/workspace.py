@@ -39,7 +39,7 @@ class Workspace:
         # the process id keeps the random name from making one fault look like many.
         self.folder = new_own_folder(temporary, f"{_PREFIX}{os.getpid()}_", resources)
         resources.callback(self._clear_away)
-        self.here = self.folder / "target"
+        self.here, self.clock_file = self.folder / "target", self.folder / "clock"
         for bundle in target.bundles:
             resources.enter_context(bundles.hold(bundle))
         unpack_files(target, self.here)
