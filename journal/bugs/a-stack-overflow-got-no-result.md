@@ -6,10 +6,12 @@
 
 **Cause.** A crash is known by its innermost function. In an overflow that is whichever meets the stack's end, which the random layout of memory or the JIT decides.
 
-**Fix.** After a segfault, a `StackOverflowError` or a sanitizer's `stack-overflow`, a stack is a recursion if most of its frames come twice, and its outermost one too. The crash notes that recursion's own functions, and two crashes that share one are the same. So it is for a thread that dies of such an error. No name changes.
+**Fix.** After a segfault, a `StackOverflowError` or a sanitizer's `stack-overflow`, a stack is a recursion if most of its frames come twice, and its outermost one too. The crash notes that recursion's own functions, and two crashes are the same if one has all those of the other. So it is for a thread that dies of such an error. No name changes.
+
+In the first form one shared function was enough. An independent attempt to break it certified another recursion that went through the same dispatcher, and another segfault whose handler printed its stack twice. Both are mended.
 
 **What was not chosen.** To ignore the function of an overflow, which would make all of them one. To name it by the least function of its cycle, which stored results would no longer match.
 
 **Cost, and what is left.** Two segfaults are one if they lie below one recursion that is deeper than their handler prints. A handler that prints less than about one and a half turns of the cycle shows no recursion. The list of bugs can give an overflow an entry for each name, and a stored recording has noted no functions.
 
-**Test.** `test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes`.
+**Test.** `test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes` and the tests after it.

@@ -44,6 +44,7 @@ def test_a_move_to_a_switch_that_is_not_connected_does_not_show_a_bug_of_its_tab
 ) -> None:
     recorded = harm(tmp_path, kind, MOVE)
     assert same_violation(recorded, harm(tmp_path, kind, DOWN, SETTLE, UP, SETTLE, MOVE))
+    assert same_violation(recorded, harm(tmp_path, kind, DOWN, SETTLE, UP, MOVE | {"wait": 5}))
     assert not same_violation(recorded, harm(tmp_path, kind, DOWN, SETTLE, UP, MOVE))
     assert not same_violation(recorded, harm(tmp_path, kind, DOWN, MOVE, UP))
 

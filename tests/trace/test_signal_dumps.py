@@ -138,7 +138,20 @@ def test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes(
     assert same_violation(recorded, crash(recursing(CYCLE, 2, 1024)))
     assert same_violation(recorded, crash(["count", *recursing(CYCLE, 3, 1024)]))
     assert not same_violation(recorded, crash(recursing(["expire", "renew"], 0, 1024)))
+    assert not same_violation(recorded, crash(recursing(["expire", "walk"], 1, 1024)[1:]))
     assert not same_violation(recorded, crash(["expire", "walk", "main"]))
+
+
+def test_a_stack_that_a_handler_prints_twice_is_no_recursion() -> None:
+    def twice(*functions: str) -> Violation:
+        frames = ["./ctl(dump+0x25)[0x55d0]", "/lib/libc.so.6(+0x3c050)[0x7f3a]"]
+        return segfault("\n".join([*frames, *(f"./ctl({it}+0x9)[0x55d0]" for it in functions)] * 2))
+
+    assert not same_violation(twice("cost", "reroute", "main"), twice("reroute", "main"))
+
+
+def test_two_recursions_of_templates_are_not_one_because_both_return_void() -> None:
+    assert not same_violation(*(of_a_sanitizer([f"void {it}<int>(T)"] * 99) for it in ("f", "g")))
 
 
 @pytest.mark.parametrize("crash", [of_glibc, of_faulthandler, of_glog])

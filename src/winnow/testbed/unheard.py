@@ -18,12 +18,14 @@ it is told apart from a move to a switch that has only just connected, or is not
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from math import inf
 
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, Message, Record, Settle
 from winnow.trace.sameness import with_unheard_moves
+from winnow.trace.scenarios.fairness import CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Witness
@@ -70,7 +72,7 @@ class UnheardMoves:
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
-        self._disturbed: set[int] = set()  # the switches that may have connected in this burst
+        self._disturbed_s: dict[int, float] = {}  # when a switch may have connected, in this burst
 
     def marked(self, witness: Witness) -> Witness:
         return with_unheard_moves(witness, self.hosts, self.by_minority, self.unreported)
@@ -84,9 +86,10 @@ class UnheardMoves:
         for each in self._in_this_burst.values():
             each.is_calm &= line.do.startswith(("link-", "port-", "host-"))
         if line.switch is not None and line.port is None and KINDS[line.do].rewires:
-            self._disturbed.add(line.switch)
+            self._disturbed_s[line.switch] = testbed.now_s
         elif line.replica is not None:
-            self._disturbed.update([line.switch] if line.switch else testbed.network.switches)
+            switches = [line.switch] if line.switch else testbed.network.switches
+            self._disturbed_s |= dict.fromkeys(switches, testbed.now_s)
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
             self.by_minority.discard(line.host)
@@ -126,14 +129,15 @@ class UnheardMoves:
                 self.by_minority.add(host)
         self._has_masters |= self._testbed.network.leading_replica() is not None
         self._in_this_burst.clear()
-        self._disturbed.clear()
+        self._disturbed_s.clear()
 
     def _is_steady(self, switch: int) -> bool:
-        """Whether the controller has had a settle in which to set this switch's tables up."""
+        """Whether the controller has had a settle, or time enough, to set this switch's tables up."""
         master = self._testbed.network.master_of(switch)
         replicas = [master] if self._has_masters else range(len(self._testbed.control_ports))
         is_heard = any(it is not None and self._is_listening(switch, it) for it in replicas)
-        return is_heard and switch not in self._disturbed
+        calm_s = self._testbed.now_s - self._disturbed_s.get(switch, -inf)
+        return is_heard and calm_s >= CALM_IN_GRACES * self._testbed.target.check.grace_s
 
     def _is_announced_once(self, move: Line) -> bool:
         """Whether the controller has only one chance to learn of this move. It has more if the host

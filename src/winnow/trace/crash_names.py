@@ -62,7 +62,9 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
 def is_one_overflow(recorded: Witness, seen: Witness) -> bool:
     """Whether one recursion has filled the stack in both, whichever function was its last."""
     then, now = _words_of(recorded), _words_of(seen)
-    return then.process == now.process and not set(then.recursion).isdisjoint(now.recursion)
+    # Two recursions may share a dispatcher, and one may take a branch only at times.
+    fewer, more = sorted((then.recursion, now.recursion), key=len)
+    return then.process == now.process and bool(fewer) and set(fewer) <= set(more)
 
 
 def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:

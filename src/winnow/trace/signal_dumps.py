@@ -34,7 +34,9 @@ _PYTHON_STACK = re.compile(r"^Current thread 0x.*:\n((?:  File .*\n)+)", re.MULT
 _GLIBC_FRAME = re.compile(r"(?<![^\s/])(?P<file>[^\s(/]*)\((?P<function>\w*)\+0x\w+\) ?\[0x\w+\]$")
 # glibc's inner functions differ between processors, as __strlen_avx2 and __strlen_evex do.
 _GLOG_PLACE = re.compile(r"^PC: @ +0x\w+ +(?:\(unknown\) +)?(?!_)([\w:~]+)", re.MULTILINE)
-_ADDRESSED_FRAME = re.compile(r" +(?:#\d+|@) +0x\w+ +(?:in |\d+ +)?(?P<function>[\w:~]*)")
+_ADDRESSED_FRAME = re.compile(
+    r" +(?:#\d+|@) +0x\w+ +(?:in |\d+ +)?(?P<function>[^(/]{0,200}?) *(?:[(/]|\S+:\d|$)"
+)
 _C_LIBRARY = re.compile(r"lib(?:c|pthread|stdc\+\+|gcc_s)[.-]")
 
 
@@ -57,7 +59,8 @@ def endless_recursion(log: Sequence[str]) -> tuple[str, ...]:
     for stack in reversed(stacks):
         times = Counter(stack)
         repeated = [at for at, frame in enumerate(stack) if times[frame] > 1]
-        if 2 * len(repeated) > len(stack) and repeated[-1] == len(stack) - 1:
+        # A handler may print its stack to two streams. Even its own frame then comes twice.
+        if 2 * len(repeated) > len(stack) and times[stack[-1]] > min(times[stack[0]], 2):
             own = {function for function, is_own in stack[repeated[0] :] if is_own}
             return tuple(sorted(own)[:_MOST_FUNCTIONS])
     return ()
