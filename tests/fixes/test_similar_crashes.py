@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from collections.abc import Mapping
+from itertools import cycle
 
 import pytest
 
@@ -108,6 +109,7 @@ def test_a_true_fix_passes_beside_another_crash_since_the_two_together_come_less
     assert verdicts({fixed: 0.5, other: 0.5}, {other: 0.5})["fixed"] >= 19
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have been inlined there")
 def test_the_true_fix_of_a_segfault_passes_beside_one_in_another_function() -> None:
     fixed, other = (GLOG.format(name) for name in ("Reroute", "Account"))
     assert verdicts({fixed: 0.5, other: 0.5}, {other: 0.5}, SEGFAULT)["fixed"] >= 19
@@ -122,3 +124,25 @@ def test_the_true_fix_of_a_rare_crash_passes_beside_a_commoner_one_with_its_stat
 def test_a_declared_name_lets_the_fix_of_a_rare_crash_pass_beside_a_commoner_one() -> None:
     old, new = {"FATAL route": 0.15, "FATAL lease": 0.4}, {"FATAL lease": 0.4}
     assert verdicts(old, new)["fixed"] < verdicts(old, new, name="FATAL .*")["fixed"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the result's are counted")
+def test_a_crash_that_has_changed_both_its_remark_and_its_seeds_is_not_fixed() -> None:
+    recorded, other = (
+        crash_violation(0, 1, [it, "no route"]) for it in ("slow peer", "cold cache")
+    )
+    hit, clean = Attempt("reproduced", "", violation=recorded), Attempt("missed", "")
+    crash = Attempt("missed", "", violation=other)
+    result = PairedReplays("result", recorded)
+    reseeded = PairedReplays("result with other seeds", recorded, result, has_other_seeds=True)
+    endings = {
+        (result, True): cycle([hit]),
+        (result, False): cycle([clean]),
+        (reseeded, True): cycle([hit, crash, crash, clean, clean, clean]),
+        (reseeded, False): cycle([crash, clean]),
+    }
+    check = BugCheck([result, reseeded], Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            (trial.old if is_old else trial.new).append(next(endings[trial, is_old]))
+    assert check.report().verdict != "fixed"

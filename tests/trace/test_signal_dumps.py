@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tests.testbed.judging.test_logged_violations import judged
 from winnow.testbed.processes.crash import crash_violation
-from winnow.trace.sameness import same_violation
+from winnow.trace.sameness import may_be_same_crash, same_violation
 from winnow.trace.violation import Violation
 
 PYTHON = """
@@ -84,6 +84,10 @@ def test_a_segfault_whose_function_is_unknown_or_was_not_stored_still_comes_back
 def test_a_hang_that_a_watchdog_aborts_is_one_crash_wherever_it_was_interrupted() -> None:
     stacks = (["Current thread 0x7f:", f'  File "a.py", line 3 in {it}'] for it in ("step", "hop"))
     assert same_violation(*(crash_violation(0, -6, log) for log in stacks))
+
+
+def test_a_segfault_in_another_function_may_be_the_bug_since_builds_inline_differently() -> None:
+    assert may_be_same_crash(segfault(GLOG.format("Cost")), segfault(GLOG.format("Reroute")))
 
 
 CYCLE = ["walk", "visit", "edge", "relax", "weigh"]

@@ -132,7 +132,7 @@ class UnheardMoves:
         self._disturbed_s.clear()
 
     def _is_steady(self, switch: int) -> bool:
-        """Whether the controller has had a settle, or time enough, to set this switch's tables up."""
+        """Whether the controller has had a settle, or time enough, to fill this switch's tables."""
         master = self._testbed.network.master_of(switch)
         replicas = [master] if self._has_masters else range(len(self._testbed.control_ports))
         is_heard = any(it is not None and self._is_listening(switch, it) for it in replicas)

@@ -53,8 +53,15 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
 
 
 def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
-    """Whether two crashes differ, but only in last lines that may be mere remarks."""
-    is_near = has_no_words_of_its_own(recorded.witnesses[0], seen.witnesses[0])
+    """Whether two crashes differ, but only in last lines that may be mere remarks, or in the
+    function of a segfault, which a compiler may have inlined.
+    """
+    then, now = recorded.witnesses[0], seen.witnesses[0]
+    if (words := now.last_words) and words.interrupted:
+        anywhere = replace(now, last_words=replace(words, interrupted=""))
+        is_near = same_violation(recorded, replace(seen, witnesses=(anywhere,)))
+    else:
+        is_near = has_no_words_of_its_own(then, now)
     return is_near and not same_violation(recorded, seen)
 
 
