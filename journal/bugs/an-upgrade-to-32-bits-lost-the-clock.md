@@ -8,6 +8,8 @@
 
 **Fix.** An upgrade is a start too, until its processes are ready and the network has settled. If a program of a start goes by the machine's clock after time has been skipped, the run is made again in real time. A jump that such a build cannot see gives no verdict, whether it came before the upgrade or after it.
 
+**What failed.** An independent attempt to break that fix ran a 32-bit tool as an input, in the same burst as an upgrade, and lost all later jumps. Only the target's own processes count now.
+
 **Cost.** `fuzz --upgrade-from` a 64-bit build to a 32-bit one needs `--real-time`, and says so.
 
 **Still open.** A 32-bit tool that runs outside any start still reads the machine's clock, since to count it [stopped the fuzzing of correct controllers](images-lost-the-shared-clock.md): `test_a_32_bit_tool_that_runs_after_the_start_up_sees_the_skipped_time`.

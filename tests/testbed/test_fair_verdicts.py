@@ -419,6 +419,8 @@ def test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out(tmp_
     tool = {"do": "run", "replica": 0, "command": [str(program)]}
     jump = {"do": "clock-jump", "replica": 0, "by": -600}
     assert verdict_of(run(tmp_path, router(), tool, jump)) == "clean"
+    target = upgraded_from(router(), router())
+    assert verdict_of(run(tmp_path, target, _UPGRADE, tool, SETTLE, jump)) == "clean"
 
 
 _EXIT, _PAUSE = 1, 29

@@ -198,6 +198,7 @@ class SkippingClock:
         its_input: socket.socket,
         owner: Hashable = None,
         flushes_lines: bool = False,
+        is_targets: bool = False,
     ) -> None:
         """Has the timekeeper, the program that skips idle time, attach to a process that was
         started with `tracing`.
@@ -205,6 +206,7 @@ class SkippingClock:
         The process writes a byte to its standard input when it is ready, and waits to hear whether
         the timekeeper has attached. All processes of one `owner` share a monotonic clock. With
         `flushes_lines`, all that it starts sends each line at once (see native/line_buffering.c).
+        `is_targets` says that it is one of the target's processes, and no passing command.
         """
         self._has_adopted, kind = True, _ADOPT_AND_FLUSH if flushes_lines else _ADOPT
         waiting = select.poll()
@@ -215,7 +217,7 @@ class SkippingClock:
             self._poller.keep_up()
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
-                is_adopted = self._ask(kind, pid, self._pace_of(owner), 0, 0, 0)
+                is_adopted = self._ask(kind, pid, self._pace_of(owner), is_targets, 0, 0)
                 self.has_untraced_commands |= not is_adopted
                 its_input.send(bytes([is_adopted]))
                 self.has_signalled = True

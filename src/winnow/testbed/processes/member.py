@@ -205,7 +205,7 @@ class Member:
         )
         flushes = is_own and self.around.options.flushes_lines
         return Process(
-            words, env, context.folder, poller, clock, on_line, self.id, entrance, flushes
+            words, env, context.folder, poller, clock, on_line, self.id, entrance, flushes, is_own
         )
 
     def start(self) -> None:

@@ -47,6 +47,7 @@ class Process:
         owner: Hashable = None,
         entrance: Entrance = WINNOWS_OWN,
         flushes_lines: bool = False,
+        is_targets: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
@@ -78,7 +79,7 @@ class Process:
         self._lifeline.settimeout(_REAPER_PATIENCE_S)
         clock.has_untraced_commands |= not tracing
         if tracing:
-            clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines)
+            clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines, is_targets)
         self.probe = IdleProbe(self._reaper.pid)
         self._tethers = Tethers()
         self._report = b""

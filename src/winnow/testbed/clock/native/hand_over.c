@@ -78,6 +78,11 @@ static void make_it_call(struct thread *thread, long number, const long argument
     ptrace(PTRACE_SETREGS, thread->id, 0, &call);
 }
 
+static bool is_of_a_start(const struct thread *thread)
+{
+    return is_starting_a_build && thread->is_targets;
+}
+
 static void swap_vdso(struct thread *thread, long lead_address)
 {
     long page = thread->vdso_address, entry = find_vdso_entry(thread);
@@ -86,7 +91,7 @@ static void swap_vdso(struct thread *thread, long lead_address)
     long pace_address = lead_address + offsetof(struct shared_clock, paces[thread->pace]);
     if (page < 0 || !entry || lead_address < 0) {
         stop_skipping(thread->process, "could not be given the shared clock");
-        has_left_out_a_program |= is_starting_a_build;
+        has_left_out_a_program |= is_of_a_start(thread);
         /* The lead is now final, so a copy of it will do. */
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
         pace_address = 0;
@@ -119,9 +124,9 @@ void continue_hand_over(struct thread *thread)
         thread->first_instruction = ptrace(PTRACE_PEEKTEXT, thread->id, now.rip, 0);
         if (errno || now.cs != CODE_SEGMENT_OF_64_BITS) {
             if (errno != ESRCH) { /* which says only that it has been killed */
-                (is_starting_a_build ? go_by_the_machine : stop_skipping)(
+                (is_of_a_start(thread) ? go_by_the_machine : stop_skipping)(
                     thread->process, "is no 64-bit program, or may not be read");
-                has_left_out_a_program |= is_starting_a_build;
+                has_left_out_a_program |= is_of_a_start(thread);
             }
             thread->hand_over_step = 0;
             break;

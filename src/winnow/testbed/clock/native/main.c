@@ -40,7 +40,7 @@ struct request {
         SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE, ADOPT_AND_FLUSH_LINES,
         HAS_LEFT_OUT_A_PROGRAM, BEGIN_A_BUILDS_START, END_A_BUILDS_START,
     } kind;
-    int process, pace, percent; /* for the kinds that let no time pass */
+    int process, pace, percent; /* if no time is to pass. To ADOPT, the last is `is_targets` */
     int64_t longest_ns;         /* on the controller's clock; or the shift of the time of day */
     int64_t longest_real_ns;
     int64_t has_signalled; /* Winnow has sent some process a signal since its last request */
@@ -253,7 +253,7 @@ static int serve(void)
             answer.is_yes = take_refused_write(request.pace % PACE_COUNT);
         else if (request.kind == ADOPT || request.kind == ADOPT_AND_FLUSH_LINES)
             answer.is_yes = adopt(request.process, request.pace % PACE_COUNT,
-                                  request.kind == ADOPT_AND_FLUSH_LINES);
+                                  request.kind == ADOPT_AND_FLUSH_LINES, request.percent);
         else
             answer.is_yes = pass_time(request, answer.opened_listeners);
         answer.lead_ns = *lead_ns;

@@ -81,6 +81,7 @@ static struct thread *add(pid_t id)
     thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
     thread->flushes_lines = parent && parent->flushes_lines;
+    thread->is_targets = parent && parent->is_targets;
     thread->group = join_group(thread->process);
     note_awake(thread);
     thread->stat_file = open_threads_file(id, "stat");
@@ -106,7 +107,7 @@ static void forget(pid_t id)
 }
 
 /* All that it starts is traced too. If the timekeeper ends, the kernel kills them all. */
-bool adopt(pid_t process, int pace, bool flushes_lines)
+bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets)
 {
     long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
                    PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
@@ -118,6 +119,7 @@ bool adopt(pid_t process, int pace, bool flushes_lines)
     struct thread *reaper = add(process);
     reaper->pace = pace;
     reaper->flushes_lines = flushes_lines;
+    reaper->is_targets = is_targets;
     reaper->is_reaper = true;
     return true;
 }
@@ -250,6 +252,7 @@ static void serve_stop(pid_t id, int signal, int event)
         struct thread *renewed = add(id);
         renewed->pace = before.pace;
         renewed->flushes_lines = before.flushes_lines;
+        renewed->is_targets = before.is_targets;
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;

@@ -118,6 +118,7 @@ struct thread {
     int64_t counter_readings;
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
     bool flushes_lines; /* see line_buffering.c. A child inherits this too */
+    bool is_targets;    /* of one of the target's processes, not of an input's or another command */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
@@ -203,7 +204,7 @@ extern struct group *groups;
 struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
-bool adopt(pid_t process, int pace, bool flushes_lines);
+bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets);
 bool serve_stops(pid_t first);
 
 /* sleep.c */
