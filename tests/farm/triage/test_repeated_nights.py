@@ -57,6 +57,29 @@ def test_a_repeated_command_takes_a_fix_back_only_once_its_night_has_ended(
     assert project.bug(job).state == state
 
 
+def test_a_repeated_command_makes_no_fix_of_an_earlier_check_of_its_build(project: Project) -> None:
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v1")))
+    job = project.fail(newer := build("v2", "a1"), "a1")
+    project.night(newer)
+    project.note_check(job, "fixed", tonight)
+    assert project.bug(job).state == "new"
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == "new"
+
+
+@pytest.mark.parametrize(("back_in", "state"), [("v1", "fixed"), ("v3", "came-back")])
+def test_a_repeated_command_closes_a_bug_again_only_if_no_newer_build_has_it(
+    project: Project, back_in: str, state: str
+) -> None:
+    job = project.fail(old := build("v1", "a1"), "a1")
+    project.night(old)
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v2")))
+    project.night(build(back_in, "a1"))
+    assert project.bug(job).state == "came-back"
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == state
+
+
 def test_a_command_whose_first_night_made_no_run_records_fixes(project: Project) -> None:
     project.end(first := _run_the_command(project, tonight := build("v2")))
     job = project.fail(build("v1", "a1"), "a1")

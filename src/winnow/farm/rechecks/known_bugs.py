@@ -10,8 +10,7 @@ Failures that have joined a fixed bug since its last check are replayed too, onc
 unsorted duplicates whose replays that check owes (leftovers.py).
 
 Every job has an idempotency key that is made from the command's own, so the same command run again
-finds its replays already made. Such a command records no fix, since a bug that is known by then may
-come from a newer build.
+finds its replays already made. Such a command closes a bug only if no newer build has shown it.
 """
 
 import math
@@ -80,15 +79,15 @@ class KnownBugs:
         """Uploads the controller `target` to the farm, and marks it as the current build.
 
         `night` is the job of an earlier run of this command. If that is still open, this one only
-        carries on. If it has ended, the user may have gone back to its build.
+        carries on. If it has ended, the user may have gone back to its build, which becomes the
+        current one again only if a fixed bug is found in it.
         """
         self._client = client
         self._target = target
         self._key = key
         self._is_repeated = night is not None
         self._has_begun = night is not None and night.is_open
-        # Not under the night's key: another build may have been current since its first command.
-        self._stored = client.store_build(target, "replays" if self._has_begun else "night")
+        self._stored = client.store_build(target, "replays" if self._is_repeated else "night")
         self._handled: set[str] = set()  # the parts of bugs
 
     def recheck(self, deadline_s: float) -> list[Recheck]:
@@ -148,6 +147,10 @@ class KnownBugs:
         is_seen = bug.state != "fixed" and bug.last_build == self._stored.build
         return is_seen and bug.is_of(self._stored.target)
 
+    def _is_only_in_older_builds(self, bug: Bug) -> bool:
+        older = builds_up_to(self._client, self._stored.target, self._stored)
+        return any(each.build == bug.last_build for each in older)
+
     def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
         """Those that are older than this name's first night, if their name has had no night since.
 
@@ -193,7 +196,11 @@ class KnownBugs:
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
         may_record = bug.is_of(self._stored.target) and not self._has_begun
-        may_record &= not self._is_repeated or (was_fixed and verdict == "still-there")
+        if may_record and self._is_repeated:
+            if was_fixed and verdict == "still-there":
+                self._client.store_build(self._target, "night")
+            else:
+                may_record = self._is_only_in_older_builds(bug)
         is_still_fixed = was_fixed and verdict == "fixed"
         listed = self._client.bug(bug.bug) if is_still_fixed else BugDetail(bug, [])
         cleared = cleared_among(bug, failures := listed.possible_failures)
