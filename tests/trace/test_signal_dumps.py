@@ -93,6 +93,10 @@ def test_a_segfault_in_another_function_may_be_the_bug_since_builds_inline_diffe
 CYCLE = ["walk", "visit", "edge", "relax", "weigh"]
 
 
+def _open(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
 def recursing(functions: list[str], first: int, depth: int) -> list[str]:
     return [functions[(first + at) % len(functions)] for at in range(depth)]
 
@@ -140,10 +144,31 @@ def test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes(
 ) -> None:
     recorded = crash(recursing(CYCLE, 0, 1024))
     assert same_violation(recorded, crash(recursing(CYCLE, 2, 1024)))
-    assert same_violation(recorded, crash(["count", *recursing(CYCLE, 3, 1024)]))
     assert not same_violation(recorded, crash(recursing(["expire", "renew"], 0, 1024)))
     assert not same_violation(recorded, crash(recursing(["expire", "walk"], 1, 1024)[1:]))
     assert not same_violation(recorded, crash(["expire", "walk", "main"]))
+
+
+@pytest.mark.parametrize(
+    "crash",
+    [
+        of_java,
+        of_a_java_thread,
+        of_a_sanitizer,
+        pytest.param(of_glibc, marks=_open("a segfault does not say that it is an overflow")),
+    ],
+)
+def test_a_stack_overflow_in_a_helper_of_its_recursion_is_the_same_crash(
+    crash: Callable[[list[str]], Violation],
+) -> None:
+    stack = recursing(CYCLE, 0, 1024)
+    assert same_violation(crash(stack), crash(["count", *stack]))
+
+
+@_open("a deep walk looks like an overflow")
+def test_segfaults_in_two_functions_of_one_deep_recursion_are_two_crashes() -> None:
+    walks = ([*recursing(["walk", "visit"], first, 25), "main"] for first in (0, 1))
+    assert not same_violation(*map(of_glibc, walks))
 
 
 def test_a_stack_that_a_handler_prints_twice_is_no_recursion() -> None:
@@ -159,13 +184,15 @@ def test_two_recursions_of_templates_are_not_one_because_both_return_void() -> N
 
 
 @pytest.mark.parametrize("crash", [of_glibc, of_faulthandler, of_glog])
+@pytest.mark.parametrize("depth", [7, 200])
 def test_two_segfaults_below_one_recursion_that_ends_are_two_crashes(
-    crash: Callable[[list[str]], Violation],
+    crash: Callable[[list[str]], Violation], depth: int
 ) -> None:
-    assert not same_violation(*(crash([it, *["walk"] * 7, "main"]) for it in ("cost", "expire")))
+    walk = [*["walk"] * depth, "main"]
+    assert not same_violation(crash(["cost", *walk]), crash(["expire", *walk]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ten frames show no recursion")
+@_open("its ten frames show no recursion")
 def test_a_stack_overflow_is_one_crash_though_its_cycle_is_longer_than_its_handler_prints() -> None:
     cycle = [f"step{number}" for number in range(12)]
     assert same_violation(*(of_glibc(recursing(cycle, first, 1024)) for first in (0, 2)))

@@ -43,7 +43,10 @@ def crash_violation(
     interrupted = interrupted_function(log[stale_lines:]) if -exit_status in FAULTS else ""
     last_words = replace(last_words, process=process, declared=name, interrupted=interrupted)
     if -exit_status in FAULTS or OVERFLOW.search(reading.error):
-        last_words = replace(last_words, recursion=endless_recursion(log[stale_lines:]))
+        # A segfault outside the cycle may be any fault at the end of a deep walk.
+        recursion = endless_recursion(log[stale_lines:])
+        if interrupted in ("", *recursion):
+            last_words = replace(last_words, recursion=recursion)
     return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
 
 
