@@ -17,6 +17,8 @@ The search is not the cause for `stale-retirement`, as far as one recording show
 
 `python -m bench.false_fixes judge --changes true` ran on seven new results of Kestrel and Heron that 8c64a323 had made, once for each commit in turns, on two shared cores. Both 8c64a323 and c906731c called all seven fixed. 1d827d56 then checked ten more, and called nine fixed. The fix of `tenth-move` was inconclusive in three of three checks, for a loop under a quarter of the waits. So it was in one check at 8c64a323, and in one of two at 3cb07e16. Kestrel's other bugs stay on in that build. Two bugs were not run, for lack of time.
 
+At 6ab5cabb, fresh results of all 19 bugs were called fixed, `tenth-move` too. So they were at 15a2c3c6, which counts similar crashes and keeps the calm before a move. The two results that have both a replica's fault and a move were made anew for that. It also found the bug still there in all 20 false fixes. The later changes to segfaults and to steady switches were not measured in this way.
+
 ## Fresh seeds
 
 `bench.found` searched 12 failures of the five samples from seeds 97001 to 97003 at 2bf1b472, each on one core for 75 s. Six were certified. Four of the others were searched again at 503c598e for 240 s, and all four were certified. Eight of the ten results were audited: each was of the recorded bug, came back in 10 of 10 replays, and passed 3 of 3 on the correct build. One of Kestrel's states a doubt. 8c64a323 was not run on these seeds.

@@ -10,6 +10,8 @@
 
 **What was not chosen.** To count a hasty replay as a miss, as a race of two moves is. Nearly every cut of a fuzzed trace loses the input that carried the wait, so the search would have had to guess it again.
 
+**Measured.** With this fix and [the next](a-move-to-an-unconnected-switch-counted.md), ten fuzzed failures of Kestrel and Heron on seeds 97001 to 97011 got one core and 200 s each. Nine were certified, and none of those reproduced on the correct build in 3 replays. The tenth ran out of time at 6ab5cabb too. One other was minimized by both, in 52 replays each.
+
 **Cost.** Such a result has a wait that its bug may not need. Stored results stay as they are.
 
 **Test.** `tests/replay/test_calm.py`.
