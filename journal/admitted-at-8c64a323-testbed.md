@@ -54,6 +54,6 @@
 
 It was measured again from 1d1ea4f0 to 70e2ff6c, on the 20 seeds from 56790700, each run on one core. That was on `leaf-spine:8` with 5,000 events, or 10,000 for Kestrel, and on `leaf-spine:4` with 2,000 for BIRD and 1,000 for FRR. All 140 runs of the seven correct builds were clean, and none lacked a verdict. The buggy Kestrel, Osprey, Gannet and Plover each failed 5 of 5.
 
-With the same settings at 4bfb4a12, on the 10 seeds from 26464007, all 70 runs of the correct builds were clean. The buggy Kestrel, Osprey, Gannet and Plover, with all their bugs on, each failed 5 of 5, and so did Heron with `cached-trees`.
+With the same settings at 4bfb4a12, on the 10 seeds from 26464007, all 70 runs of the correct builds were clean. The buggy Kestrel, Osprey, Gannet and Plover, with all their bugs on, each failed 5 of 5, and so did Heron with `cached-trees`. At b92b10cf, on 4 seeds from 83117001, 28 of 28 correct runs were clean, and 9 of 10 buggy ones failed: one of Heron's found nothing. At 31e28ab5, on 5 seeds from 61930401, that was 35 of 35 and 10 of 10.
 
 Faucet, which sends no barriers, failed 11 of 16 runs of 5,000 events on `ring:4` with `switch-reorder` at weight 3. So its targets keep that fault off. Without it, Faucet failed 3 of 16 on the same seeds, and 6 of 16 at 8c64a323. On 36 further seeds, that was 8 against 9. None of those failures was minimized.

@@ -10,6 +10,6 @@
 
 **What failed.** An independent attempt to break that fix wiped a volume, and Winnow's new copy of the file counted as a change. It no longer does.
 
-**Cost.** A correct controller gets no verdict if it ships a log that it opens only to write an error. One run cannot tell that from a leftover. `touch` in `prepare` vouches for the file, and a log that has moved away from such a file still goes unnoticed.
+**Cost.** A correct controller gets no verdict if it ships a log that it opens only to write an error. So its true fix is inconclusive, as an independent attempt to break this fix showed. One run cannot tell that from a leftover, and the fix stays because a false "fixed" is worse. `touch` in `prepare` vouches for the file, and a log that has moved away from such a file still goes unnoticed.
 
 **Test.** `test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_it`, `test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used`.
