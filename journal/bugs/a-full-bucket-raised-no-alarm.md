@@ -6,8 +6,10 @@
 
 **Cause.** A store knew of the refusal, and was [not whole](whole-on-a-bucket-that-refused-writes.md). But it always said that a bucket has room.
 
-**Fix.** It has no room while its trial write is refused, so the farm refuses new work as it does for full disks, with the bucket's error. To say that it takes no uploads was rejected: `winnow up` would then not start a farm whose traces can still be fetched.
+**Fix.** None. One was built and undone, and is kept as `bench/alternatives/no-room-in-a-refusing-bucket.patch`. It gave a store no room while its trial write was refused, and the script that showed the bug then passed.
 
-**Cost.** A bucket that is nearly full, and has refused a trace of up to 8 MiB, gets no smaller one either until there is room for that.
+An independent attempt to break that fix stopped two working farms for good. One bucket let no object be overwritten, so it refused only the trial. The other took no object over 1 MiB, so one large bundle kept out every team's small traces. That is worse than a missing alarm.
 
-**Test.** `test_no_store_is_whole_or_has_room_while_the_bucket_refuses_writes` in `tests/farm/storage/blobs/test_bucket.py`.
+To say that such a store takes no uploads was rejected too: `winnow up` would then not start a farm whose traces can still be fetched.
+
+**Test.** `test_no_store_has_room_while_the_bucket_refuses_every_write` in `tests/farm/storage/blobs/test_bucket.py`, which is expected to fail.

@@ -48,7 +48,6 @@ TRY_AGAIN_BYTES_PER_S = 1e6
 
 # An empty file with this suffix tells every store that an object has once failed its check.
 _DAMAGED = ".damaged"
-_UNTRIED = "it has not yet written to the bucket"
 
 Answer = TypeVar("Answer")
 
@@ -74,7 +73,7 @@ class BlobBucket:
             },
             retry_config={"max_retries": 2, "retry_timeout": RETRY},
         )
-        self._fault = _UNTRIED
+        self._fault = "it has not yet written to the bucket"
         self._has_doubt = asyncio.Event()
         self._refused_bytes = 0  # of the last blob that was refused, up to one part
 
@@ -170,8 +169,7 @@ class BlobBucket:
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
             await self._sizes_from("probe")
-        has_room = self._fault in ("", _UNTRIED)
-        return Stock(free_bytes=0, has_room=has_room, lacking=0, fault=self._fault)
+        return Stock(free_bytes=0, has_room=True, lacking=0, fault=self._fault)
 
     async def _copies_of(self, blob_id: str) -> AsyncIterator[tuple[str, int]]:
         """The name and the size of each generation. The usual one comes first, with no listing."""

@@ -232,7 +232,7 @@ class StoredBlobs:
             if not stock.has_room:
                 free = f"{stock.free_bytes // 2**20} MiB free"
                 reason = f"its disk is nearly full ({free}): make room, or set a retention"
-                raise CallFailedError(store.name, stock.fault if self._copies == 1 else reason)
+                raise CallFailedError(store.name, reason)
 
         try:
             async with asyncio.timeout(REFUSE_WITHIN_S):
