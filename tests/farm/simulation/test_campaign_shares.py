@@ -7,16 +7,25 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer, plan_for_ever
+from bench.farm.standin import (
+    TARGET,
+    TOPOLOGY,
+    Planted,
+    StandinPerformer,
+    plan_for_ever,
+    standin_trace,
+)
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_crowding import submit
 from tests.farm.simulation.test_sharing import _submit_endless
 from tests.farm.simulation.test_standstills import ENDLESS, _fuzz, fuzzing  # noqa: F401 (a fixture)
 from tests.farm.simulation.world import World
+from tests.minimize.planted import Bug
 from winnow.farm.frontend.api.shapes import NightRequest
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Task
 from winnow.farm.teams import Commission, Priority
+from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 
@@ -24,10 +33,16 @@ from winnow.minimize.search import Search
 
 
 async def _campaigns(
-    world: World, runs: int, events: int, team: str, priority: Priority, cores: int = 1
+    world: World,
+    runs: int,
+    events: int,
+    team: str,
+    priority: Priority,
+    cores: int = 1,
+    build: str = "",
 ) -> str:
     name = f"{team} {priority} {events}"
-    plan = CampaignPlan(replace(TARGET, name=name, cores=cores), TOPOLOGY)
+    plan = CampaignPlan(replace(TARGET, name=build or name, cores=cores), TOPOLOGY)
     commission = Commission(team, priority)
     arguments = plan, range(runs), events, name, "test"
     jobs = await world.ask(lambda it: it.frontend.start_campaign(*arguments, commission=commission))
@@ -106,6 +121,35 @@ def test_an_urgent_campaign_has_its_share_within_2_s_though_long_replays_hold_al
         await asyncio.sleep(20)
         await _campaigns(world, 5, ENDLESS, "a", "urgent")
         await world.until(lambda: len(fuzzing) == 4, within_s=2)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_the_check_of_an_urgent_campaigns_run_stops_no_replays_on_its_maker_in_a_loop(
+    fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    world, usual, stopped = World(seed), StandinPerformer.perform, list[Task]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        try:
+            return await usual(self, task, permit)
+        except asyncio.CancelledError:
+            stopped.append(task)
+            raise
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=5)
+        trace = standin_trace(Planted(Bug(5, (frozenset({1}),)), replay_s=200.0), "loop", "run")
+        receipt = await world.ask(lambda it: it.frontend.submit(trace, "trace", False, "test"))
+        request = ReplayRequest(receipt.trace, times=20)
+        await world.ask(lambda it: it.frontend.start_replays(request, "key", "test"))
+        await asyncio.sleep(20)
+        short = await _campaigns(world, 1, 30, "default", "urgent", build="one")
+        await _campaigns(world, 1, ENDLESS, "default", "urgent", build="one")
+        await world.until(lambda: world.job(short).state == "done", within_s=120)
+        assert len(stopped) <= 4
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())

@@ -156,8 +156,9 @@ class Dispatcher:
         """
         job, patience_s = held_job.run.job, held_job.run.patience_for_a_check_s
         if held_job.claim.group == CAMPAIGNS:
-            # Tasks are stopped for a claim that lacks all its workers, but maybe on barred ones.
-            is_stopping_others = held_job.claim.lacking and not held_job.claim.running
+            # Tasks are stopped for a claim that is urgent or has no worker, maybe on barred ones.
+            claim = held_job.claim
+            is_stopping_others = claim.lacking and (claim.urgent or not claim.running)
             if patience_s is None or now_s - held_job.served_s <= (
                 PRE_EMPT_AGAIN_S if is_stopping_others else max(patience_s, OVERDUE_S)
             ):
