@@ -241,6 +241,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A move to a switch that was not connected counted as the recorded bug](bugs/a-move-to-an-unconnected-switch-counted.md)
 - [A stack overflow in a mutual recursion got no result](bugs/a-stack-overflow-got-no-result.md)
 - [`api.record` raised Python's own errors for an odd scenario](bugs/an-odd-scenario-raised-a-type-error.md)
+- [Two moves that a controller ignores are taken for a race](bugs/two-ignored-moves-are-taken-for-a-race.md)
 - [Showing a trace by its id overwrote the user's file](bugs/showing-an-id-overwrote-a-file.md)
 - [A crash that had only changed its remarks was called fixed](bugs/a-crash-with-other-remarks-was-called-fixed.md)
 - [An error of the shutdown split one crash in two, and a build that still had it was called fixed](bugs/an-error-of-the-shutdown-split-a-crash.md)

@@ -24,14 +24,21 @@ FIXED_ROUTES = """
     def react(switch):
         pass
 """
+REPORTS_ARP = """
+    def on_connect(connection, add_routes=on_connect):
+        add_routes(connection)
+        match = struct.pack("!HHIH6x", 1, 10, 0x80000A02, 0x806)
+        output = struct.pack("!HH4xHHIH6x", 4, 24, 0, 16, 2**32 - 3, 2**16 - 1)
+        connection.sendall(message(14, struct.pack("!24xIII4x", *[2**32 - 1] * 3) + match + output))
+"""
 DOWN: dict[str, object] = {"do": "switch-down", "switch": 1}
 UP = DOWN | {"do": "switch-up"}
 SETTLE: dict[str, object] = {"do": "settle"}
 MOVE: dict[str, object] = {"do": "host-move", "host": "h1", "switch": 1, "port": 4}
 
 
-def harm(folder: Path, kind: str, *lines: dict[str, object]) -> Violation:
-    target = make_target(folder, FIXED_ROUTES, '"blackhole"')
+def harm(folder: Path, kind: str, *lines: dict[str, object], code: str = FIXED_ROUTES) -> Violation:
+    target = make_target(folder, code, '"blackhole"')
     violation = api.record(target, "mesh:2", lines).summary.violation
     assert violation
     (witness,) = (each for each in violation.witnesses if each.kind == kind)
@@ -57,3 +64,19 @@ def test_a_move_that_the_tables_did_not_report_is_neither_a_heard_one_nor_a_repl
     heard = replace(witness, is_unheard=False, is_unreported=False)
     assert not same_violation(replace(unreported, witnesses=(heard,)), unreported)
     assert "sent the controller no word" in "\n".join(describe_evidence(witness))
+
+
+_TAKEN_FOR_A_RACE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a replica that stays silent may be busy"
+)
+
+
+@pytest.mark.parametrize("kind", ["no-entry", pytest.param("empty-port", marks=_TAKEN_FOR_A_RACE)])
+def test_two_moves_that_a_controller_reads_and_ignores_show_the_bug_that_8c64a323_recorded(
+    kind: str, tmp_path: Path
+) -> None:
+    onward = MOVE | {"switch": 2, "port": 5, "wait": 0.3}
+    seen = harm(tmp_path, kind, MOVE, onward, code=FIXED_ROUTES + REPORTS_ARP)
+    stored = replace(seen, witnesses=(replace(seen.witnesses[0], is_unheard=False),))
+    if not same_violation(stored, seen):
+        pytest.fail("the moves were taken for a race")

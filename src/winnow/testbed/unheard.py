@@ -75,7 +75,9 @@ class UnheardMoves:
         self._disturbed_s: dict[int, float] = {}  # when a switch may have connected, in this burst
 
     def marked(self, witness: Witness) -> Witness:
-        return with_unheard_moves(witness, self.hosts, self.by_minority, self.unreported)
+        return with_unheard_moves(
+            witness, self.hosts, self.by_minority, self.unreported, self.raced
+        )
 
     def note_input(self, line: Line, position: int) -> None:
         """Updates which hosts' moves the controller cannot have heard of.

@@ -217,11 +217,12 @@ def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:
 
 
 def with_unheard_moves(
-    witness: Witness, hosts: Set[str], by_minority: Set[str], unreported: Set[str]
+    witness: Witness, hosts: Set[str], by_minority: Set[str], unreported: Set[str], raced: Set[str]
 ) -> Witness:
     """Notes in a witness whether the unheard moves of `hosts` explain it, and why they were so."""
-    if witness.kind in _UNROUTED:  # then the missing entries are the harm itself
-        hosts, unreported = hosts - unreported, set()
+    # Then the missing entries are the harm itself, and a race would have left an older route.
+    if witness.kind in _UNROUTED:
+        hosts, unreported = hosts - unreported - raced, set()
     return replace(
         witness,
         is_unheard=is_due_to_moves(witness, hosts),
