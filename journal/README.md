@@ -764,7 +764,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A JUnit path in a missing folder cost the command its verdict](bugs/a-junit-path-cost-the-verdict.md)
 - [`winnow tickets` filed an issue for an unsorted entry that was named](bugs/a-named-unsorted-entry-got-an-issue.md)
 - [A night gave two counts of its lost runs](bugs/a-night-gave-two-counts-of-lost-runs.md)
-- [One team's duplicates hold up another team's failures (open)](bugs/one-teams-duplicates-hold-up-anothers.md)
+- [One team's duplicates held up another team's failures](bugs/one-teams-duplicates-hold-up-anothers.md)
 - [`winnow tickets --target` skipped a bug that was merged across projects](bugs/tickets-skipped-a-bug-merged-across-projects.md)
 - [`tickets`, `night` and `merge` ended with wrong statuses](bugs/three-commands-ended-with-wrong-statuses.md)
 - [`winnow merge` did not show the mute that it had spread](bugs/the-merge-command-did-not-show-a-mute.md)

@@ -9,6 +9,7 @@ from winnow.farm.coordinator.admission import (
     TAKE_OVER_S,
     Peers,
     admit,
+    admit_duplicates,
     home_of,
     room_for_samples,
 )
@@ -109,6 +110,15 @@ def test_teams_get_places_by_their_weights_though_another_has_filled_the_farm() 
     admitted = admit(held, backlog, 30, {"c": 2.0})
     in_turn = Counter(job[0] for job, lane in admitted.items() if lane == "ordinary")
     assert in_turn == {"b": 16, "c": 32}
+
+
+def test_one_teams_samples_and_checks_hold_up_none_of_anothers() -> None:
+    checking = _many("a", FIRST_FEW, owner="me", lane="probing")
+    held = [*checking, job_in("a", "sampled", team="a", owner="me", lane="sample")]
+    waiting = [job for team in "ab" for job in _many(team, 10, guessed_by="a worker")]
+    admitted = admit_duplicates(waiting[::2], waiting[1::2], held, workers=8)
+    lanes = Counter((job[0], lane) for job, lane in admitted.items())
+    assert lanes == {("b", "sample"): 1, ("b", "probing"): FIRST_FEW}
 
 
 def test_an_urgent_job_begins_on_a_full_farm() -> None:

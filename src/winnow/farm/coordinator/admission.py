@@ -8,7 +8,7 @@ import hashlib
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import filterfalse, islice
 
 from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog, CampaignLine, line_of
@@ -30,8 +30,8 @@ WORKERS_FOR_EACH_JOB = 3
 MANY_ACTIVE, WORKERS_FOR_EACH_OF_MANY = 220, 5
 # However full the farm is, each group of look-alike failures gets this many jobs going.
 FIRST_FEW = 3
-# For every so many workers, the farm searches one more sample of a known bug at a time, and one
-# more of the look-alikes that may be a new bug (see backlog.py).
+# For every so many workers, each team may have one more sample of a known bug searched at a time,
+# and the farm searches one more of the look-alikes that may be a new bug (see backlog.py).
 WORKERS_FOR_EACH_CHOSEN = 30
 
 
@@ -130,6 +130,35 @@ def admit(
     admitted |= dict.fromkeys(front, "front")
     ordinary = _by_turns(going, backlog, room - len(admitted), admitted, weights or {})
     return admitted | dict.fromkeys([*ordinary, *campaigns], "ordinary")
+
+
+def admit_duplicates(
+    samples: Iterable[Job], left_out: Iterable[Job], held: Collection[Job], workers: int
+) -> dict[str, Lane]:
+    """The failures of known bugs that should now be searched as samples, or have their first
+    diagnosis checked. Each team has places of its own, since its jobs go at its own pace.
+    """
+    unchecked = (job for job in left_out if job.guessed_by)
+    admitted: dict[str, Lane] = {}
+
+    def fill_lane(
+        lane: Lane, jobs: Iterable[Job], room_for: Callable[[list[Job], int], int]
+    ) -> None:
+        rooms: dict[str, int] = {}
+        for job in jobs:
+            if job.team not in rooms:
+                rooms[job.team] = room_for(of_team(job.team, held), workers)
+            if rooms[job.team]:
+                rooms[job.team] -= 1
+                admitted[job.job] = lane
+
+    fill_lane("sample", samples, room_for_samples)
+    fill_lane("probing", unchecked, room_for_checks)
+    return admitted
+
+
+def of_team(team: str, jobs: Iterable[Job]) -> list[Job]:
+    return [job for job in jobs if job.team == team]
 
 
 def room_for_samples(held: Collection[Job], workers: int) -> int:

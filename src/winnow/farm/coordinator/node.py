@@ -25,9 +25,8 @@ from winnow.farm.coordinator.admission import (
     TAKE_OVER_S,
     Peers,
     admit,
+    admit_duplicates,
     home_of,
-    room_for_checks,
-    room_for_samples,
 )
 from winnow.farm.coordinator.backlog import Backlog, line_of
 from winnow.farm.coordinator.claims import Bulletin
@@ -287,11 +286,7 @@ class Coordinator:
         at_work = self.backlog.held.values()
         admitted = admit(at_work, self.backlog, workers, self.team_weights)
         samples, left_out = self.backlog.sample(at_work, now_unix_s)
-        for job in samples[: room_for_samples(at_work, workers)]:
-            admitted[job.job] = "sample"
-        unchecked = (job for job in left_out if job.guessed_by)
-        for job in islice(unchecked, room_for_checks(at_work, workers)):
-            admitted[job.job] = "probing"
+        admitted |= admit_duplicates(samples, left_out, at_work, workers)
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
         self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in admitted}
         # A job's home may see the queues otherwise, and be waiting for us to take another job.

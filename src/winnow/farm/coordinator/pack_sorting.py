@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
-from winnow.farm.coordinator.admission import room_for_samples
+from winnow.farm.coordinator.admission import of_team, room_for_samples
 from winnow.farm.coordinator.job_runs.pack_run import PackRun
 from winnow.farm.jobs import Job
 from winnow.farm.packs.counts import ClassCount, PackCounts, encode_counts, save_counts
@@ -194,7 +194,8 @@ class PackSorting:
     async def _unpack(self, *, may_sample: bool) -> None:
         farm = self._farm
         classes = farm.triage.packed.classes_of(self._night.job)
-        room = room_for_samples(farm.backlog.held.values(), farm.dispatcher.scheduler.workers)
+        held = of_team(self._night.team, farm.backlog.held.values())
+        room = room_for_samples(held, farm.dispatcher.scheduler.workers)
         at_hand = {each.like.job: len(self._latest_of(each.like)) for each in classes}
 
         async def unpack(like: Job, is_spot_check: bool) -> None:
