@@ -225,6 +225,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A control run that is stopped for another job costs the verdict](bugs/a-stopped-control-run-costs-the-verdict.md)
 - [An urgent campaign waited behind replays](bugs/an-urgent-campaign-waited-behind-replays.md)
 - [The check of an urgent campaign's run stopped replays in a loop](bugs/a-check-stopped-replays-in-a-loop.md)
+- [Two segfaults are one crash if glog names no function at the PC](bugs/glog-names-no-function-at-the-pc.md)
 - [A confirmed merge did nothing](bugs/a-confirmed-merge-did-nothing.md)
 - [A death was named by the first exception of its chain](bugs/chained-exceptions-were-all-one.md)
 - [A later timer passed for a fix of a result that repeats](bugs/a-later-timer-passed-in-too-few-rounds.md)

@@ -82,4 +82,5 @@ Independent checks read these changes too. The others were as strict as before, 
 | Test | What the check found | What we did |
 |---|---|---|
 | A crash of both builds is another bug only if it has words of its own | Its successor, `test_similar_crashes.py`, runs no real controller, asks only that the build is not called fixed, and has one trial | Kept it, since the old verdict hung on how many runs a check had made |
+| An overflow in a helper is the same crash | Its case for glibc, which was added after 6ab5cabb, is now expected to fail | Kept it, since the wider rule took two segfaults for one |
 | Two tests of later code | They now switch off the watch for overload, which they do not test | Kept them. Under load their clean replays were rightly inconclusive |

@@ -8,7 +8,7 @@
 
 **Fix.** An upgrade is a start too, until its processes are ready and the network has settled. If a program of a start goes by the machine's clock after time has been skipped, the run is made again in real time. A jump that such a build cannot see gives no verdict, whether it came before the upgrade or after it.
 
-**What failed.** An independent attempt to break that fix ran a 32-bit tool as an input, in the same burst as an upgrade, and lost all later jumps. Only the target's own processes count now.
+**What failed.** An independent attempt to break that fix ran a 32-bit tool as an input, in the same burst as an upgrade, and lost all later jumps. Only the target's own processes count now. So a 32-bit `ready` command still lacks the skipped time, as a second attempt showed.
 
 **Cost.** `fuzz --upgrade-from` a 64-bit build to a 32-bit one needs `--real-time`, and says so.
 

@@ -116,6 +116,15 @@ def of_glog(stack: list[str]) -> Violation:
     return segfault("\n".join([GLOG.format(stack[0]), *frames]))
 
 
+@_open("only the frames below its handler's name the function")
+def test_segfaults_in_two_functions_are_two_crashes_though_glog_names_no_pc() -> None:
+    start = GLOG.replace("0x412eb1 Table::{}(int)", "0x0 (unknown)")
+    logs = (
+        f"{start}\n    @ 0x412eb1 Table::{it}(int)\n    @ 0x412f00 main" for it in ("Add", "Hop")
+    )
+    assert not same_violation(*map(segfault, logs))
+
+
 def of_java(stack: list[str]) -> Violation:
     frames = (f"\tat Routes.{it}(Routes.java:3)" for it in stack)
     return crash_violation(

@@ -80,6 +80,17 @@ def test_a_repeated_command_closes_a_bug_again_only_if_no_newer_build_has_it(
     assert project.bug(job).state == state
 
 
+def test_a_repeated_command_closes_no_later_bug_of_a_build_that_was_fuzzed_before_its_own(
+    project: Project,
+) -> None:
+    project.night(branch := build("v2", "a1"))
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v1")))
+    project.night(branch)
+    job = project.fail(branch, "a1")
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == "new"
+
+
 def test_a_command_whose_first_night_made_no_run_records_fixes(project: Project) -> None:
     project.end(first := _run_the_command(project, tonight := build("v2")))
     job = project.fail(build("v1", "a1"), "a1")

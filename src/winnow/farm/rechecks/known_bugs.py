@@ -87,6 +87,7 @@ class KnownBugs:
         self._key = key
         self._is_repeated = night is not None
         self._has_begun = night is not None and night.is_open
+        self._began_unix_s = night.submitted_unix_s if night else math.inf
         self._stored = client.store_build(target, "replays" if self._is_repeated else "night")
         self._handled: set[str] = set()  # the parts of bugs
 
@@ -148,8 +149,10 @@ class KnownBugs:
         return is_seen and bug.is_of(self._stored.target)
 
     def _is_only_in_older_builds(self, bug: Bug) -> bool:
+        """A later bug may be a newer build's, though that was fuzzed first, before its merge."""
         older = builds_up_to(self._client, self._stored.target, self._stored)
-        return any(each.build == bug.last_build for each in older)
+        is_older = any(each.build == bug.last_build for each in older)
+        return is_older and bug.first_unix_s < self._began_unix_s
 
     def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
         """Those that are older than this name's first night, if their name has had no night since.
