@@ -11,9 +11,9 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.poller import Poller
 
 _IMPORTS = "import os, queue, select, signal, socket, subprocess, tempfile, threading\n"
 _TCP = """server = socket.create_server(("127.0.0.1", 0))

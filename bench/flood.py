@@ -28,7 +28,7 @@ from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
 from bench.main import compare
 from winnow.farm.client import Client, FarmError
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 
 POLL_S = 0.25
 SUBMITTERS = 12

@@ -41,7 +41,7 @@ from bench.morning.fuzzed import culprit
 from bench.second_controller.causes import CAUSES as HERONS_BUGS
 from bench.second_controller.full_size import make_heron_case
 from winnow.farm.client import Client, FarmError
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.history import JobHistory
 from winnow.minimize.certificate import CertificateError, verify
 

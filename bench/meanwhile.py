@@ -20,7 +20,7 @@ from bench.corpus import kestrel
 from bench.disguise import disguised
 from bench.farm.rig import percentile
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.trace.file import read_trace
 
 # The traces arrive at a farm that is already busy.

@@ -28,8 +28,8 @@ from bench.farm.rig import farm_or_local, machine
 from bench.meanwhile import scrape
 from bench.morning.fuzzed import culprit
 from winnow.farm.client import Client, FarmError
-from winnow.farm.frontend.api.shapes import CampaignRequest
-from winnow.farm.jobs import Job, State
+from winnow.farm.intake.shapes import CampaignRequest
+from winnow.farm.model.jobs import Job, State
 from winnow.minimize.certificate import verify
 from winnow.trace.topologies.topology_file import load_topology
 

@@ -12,8 +12,8 @@ import networkx
 
 from bench.fabric import Bench, report, timed
 from winnow.fabric.checking.invariants import Checker
-from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.judging.log_watch import LogWatch
+from winnow.testbed.logs.log_watch import LogWatch
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.targets.target import Check, Target
 from winnow.trace.topologies.topology_file import load_topology
 

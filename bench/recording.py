@@ -20,8 +20,8 @@ from typing import Literal, NamedTuple
 from bench.corpus import kestrel
 from winnow.fuzz.campaign import fuzz
 from winnow.testbed.options import Options
-from winnow.testbed.processes.reaper import descendants
-from winnow.testbed.settling.quiet import PATIENT_S
+from winnow.testbed.system.reaper import descendants
+from winnow.testbed.wire.quiet import PATIENT_S
 from winnow.trace.file import read_trace
 from winnow.trace.topologies.topology_file import load_topology
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.testbed.deployment import Deployment
-from winnow.testbed.processes.idleness import own_cpu_s
+from winnow.testbed.system.idleness import own_cpu_s
 from winnow.trace.file import read_trace
 
 _spent_s: Counter[str] = Counter()

@@ -16,7 +16,7 @@ class Edit(NamedTuple):
 
 # A takeover starts a job's turn afresh, so among faults hardly any lasts until it is set aside.
 SHORT_TURNS = (
-    Edit("farm/coordinator/backlog.py", "REPLAYS_IN_A_TURN = ", "REPLAYS_IN_A_TURN = 10  # was "),
+    Edit("farm/scheduling/backlog.py", "REPLAYS_IN_A_TURN = ", "REPLAYS_IN_A_TURN = 10  # was "),
     Edit("farm/coordinator/tenure.py", "LEAST_TURN_S = ", "LEAST_TURN_S = 3.0  # was "),
 )
 
@@ -37,9 +37,9 @@ EARLY_RESULTS = (
 HASTE = (
     Edit("farm/records/checkpoint.py", "RECORDS_BETWEEN = ", "RECORDS_BETWEEN = (20, 150)  # was "),
     Edit("farm/records/night_log.py", "ENTRIES_IN_A_VOLUME = ", "ENTRIES_IN_A_VOLUME = 15  # was "),
-    Edit("farm/packs/service.py", "FAILURES_BEFORE_PACKS = ", "FAILURES_BEFORE_PACKS = 3  # was "),
-    Edit("farm/coordinator/backlog.py", "LISTED_SAMPLES = ", "LISTED_SAMPLES = 1  # was "),
-    Edit("farm/nights.py", "ARCHIVE_AFTER_S = ", "ARCHIVE_AFTER_S = 1.0  # was "),
+    Edit("farm/intake/packs.py", "FAILURES_BEFORE_PACKS = ", "FAILURES_BEFORE_PACKS = 3  # was "),
+    Edit("farm/scheduling/backlog.py", "LISTED_SAMPLES = ", "LISTED_SAMPLES = 1  # was "),
+    Edit("farm/nights/leading.py", "ARCHIVE_AFTER_S = ", "ARCHIVE_AFTER_S = 1.0  # was "),
     Edit("farm/packs/counts.py", "_LISTED_ALIKE = ", "_LISTED_ALIKE = 0  # was "),
 )
 

@@ -31,12 +31,12 @@ _ANSWER_BEFORE_SAVING = (
         "farm/frontend/api/routing.py", "await farm.prove(farm.storage.require_writable())", "pass"
     ),
     Edit(
-        "farm/frontend/desk.py",
+        "farm/intake/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
         "data = msgspec.msgpack.encode(plan); blob = hashing.blob_id(data)",
     ),
     Edit(
-        "farm/frontend/desk.py",
+        "farm/intake/desk.py",
         'async with self.claiming(key, "campaign"):',
         "async def save(): await self._put(data); [await self._create(job) for job in runs]\n"
         "        asyncio.create_task(save())\n"
@@ -125,7 +125,7 @@ SABOTAGES = {
         _CALM * 4,
         (
             Edit(
-                "farm/triage/states.py",
+                "farm/bugs/states.py",
                 "case records.Edited(bug, edit):",
                 "case records.Edited(bug, edit) if 0:",
             ),
@@ -134,20 +134,20 @@ SABOTAGES = {
     "any-failure-reopens-a-bug": Sabotage(
         "fixed-bugs-stay-fixed",
         ("fail-after-a-fix",),
-        (Edit("farm/triage/states.py", " and self._reopens(event, fix)", ""),),
+        (Edit("farm/bugs/states.py", " and self._reopens(event, fix)", ""),),
         "--nights",
     ),
     "only-the-last-build-is-listed": Sabotage(
         "builds-are-kept",
         _CALM * 2,
-        (Edit("farm/triage/states.py", "self.stored.append(stored)", "self.stored = [stored]"),),
+        (Edit("farm/bugs/states.py", "self.stored.append(stored)", "self.stored = [stored]"),),
     ),
     "a-night-books-a-run-twice": Sabotage(
         "nights-add-up",
         _CALM * 12,
         (
             Edit(
-                "farm/night_books.py",
+                "farm/nights/books.py",
                 "self.book.take_shift(shift.topology, lesson)",
                 "[self.book.take_shift(shift.topology, lesson) for _ in range(2)]",
             ),
@@ -156,13 +156,13 @@ SABOTAGES = {
     "a-night-books-a-failure-twice": Sabotage(
         "nights-add-up",
         ("hand-in-an-old-outbox",),
-        (Edit("farm/nights.py", " failures=failures,", " failures=2 * failures,"),),
+        (Edit("farm/nights/leading.py", " failures=failures,", " failures=2 * failures,"),),
         "--nights",
     ),
     "replays-ignore-their-build": Sabotage(
         "replays-add-up",
         _CALM * 8,
-        (Edit("farm/frontend/desk.py", "stored.blob if stored else None", "None"),),
+        (Edit("farm/intake/desk.py", "stored.blob if stored else None", "None"),),
     ),
     "a-batch-of-three": Sabotage(
         "results-are-certified",
@@ -174,7 +174,7 @@ SABOTAGES = {
         _CALM * 2,
         (
             Edit(
-                "farm/coordinator/job_runs/minimize_run.py",
+                "farm/job_runs/minimize_run.py",
                 "inputs=best.inputs if best else None",
                 "inputs=best.inputs if best else "
                 "sum(len(each.subsequence.inputs) for each in ledger.running.values())",
@@ -220,7 +220,7 @@ SABOTAGES = {
         ("isolate:coordinator", "pause:coordinator") * 2,
         (
             Edit(
-                "farm/frontend/desk.py",
+                "farm/intake/desk.py",
                 "        await self._catalog.refresh()\n"
                 "        job = self._catalog.find(job_id, team)",
                 "        job = self._catalog.find(job_id, team)",
@@ -241,7 +241,7 @@ SABOTAGES = {
     "nobody-takes-over": Sabotage(
         "jobs-end-right",
         ("clock-skew:store", "kill-whoever-acknowledged"),
-        (Edit("farm/coordinator/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 1e6 + "),),
+        (Edit("farm/scheduling/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 1e6 + "),),
     ),
     "a-wiped-store-never-returns": Sabotage(
         "farm-recovers",
@@ -268,7 +268,7 @@ SABOTAGES = {
     "news-is-posted-only-once": Sabotage(
         "bugs-are-announced",
         ("fail-after-a-fix",),  # which lasts until a bug is listed, however slow the machine is
-        (Edit("farm/triage/webhook.py", "return not complaint", "return True"),),
+        (Edit("farm/frontend/webhook.py", "return not complaint", "return True"),),
         "--nights",
     ),
     "the-list-of-jobs-crashes": Sabotage(
@@ -289,7 +289,7 @@ SABOTAGES = {
         ("pass-for-several-machines",),
         (
             Edit(
-                "farm/coordinator/census.py",
+                "farm/scheduling/census.py",
                 "if has_enough or not self.trusts_one_machine:",
                 "if has_enough:",
             ),
@@ -298,22 +298,22 @@ SABOTAGES = {
     "a-machine-checks-itself": Sabotage(
         "no-machine-checks-itself",
         ("pass-for-several-machines",),
-        (Edit("farm/coordinator/audits.py", "full(heard, 1,", "full([], 1,"),),
+        (Edit("farm/job_runs/audits.py", "full(heard, 1,", "full([], 1,"),),
     ),
     "a-batch-goes-to-whoever-asks": Sabotage(
         "batches-are-spread",
         _CALM * 2,
-        (Edit("farm/coordinator/audits.py", "full(list(makers),", "full([],"),),
+        (Edit("farm/job_runs/audits.py", "full(list(makers),", "full([],"),),
     ),
     "workers-take-the-users-slots": Sabotage(
         "users-keep-their-room",
         ("hold-uploads-open",),
-        (Edit("farm/machines/shares.py", "if machine is None:", "if True:"),),
+        (Edit("farm/storage/machines/shares.py", "if machine is None:", "if True:"),),
     ),
     "junk-has-no-quota": Sabotage(
         "users-keep-their-room",
         ("upload-junk",),
-        (Edit("farm/machines/shares.py", "if since_s + needed_s >", "if 0 >"),),
+        (Edit("farm/storage/machines/shares.py", "if since_s + needed_s >", "if 0 >"),),
     ),
     "a-restart-forgets-a-revoked-token": Sabotage(
         "revoked-stays-revoked",
@@ -331,7 +331,9 @@ SABOTAGES = {
         ("revoke-and-restart",),
         (
             Edit(
-                "farm/machines/gatekeeper.py", "self._read_s = -math.inf", "self._read_s = math.inf"
+                "farm/storage/machines/gatekeeper.py",
+                "self._read_s = -math.inf",
+                "self._read_s = math.inf",
             ),
         ),
     ),
@@ -363,7 +365,7 @@ SABOTAGES = {
     "a-takeover-takes-a-minute": Sabotage(
         "resumption-within-30-s",
         ("lose-two",) * 6,
-        (Edit("farm/coordinator/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
+        (Edit("farm/scheduling/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
     ),
 }
 

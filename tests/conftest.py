@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.runner import plugin
-from winnow.farm.operate.ports import claims_folder
+from winnow.farm.runtime.ports import claims_folder
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.removal import locked
 

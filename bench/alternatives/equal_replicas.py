@@ -24,11 +24,11 @@ from winnow.replay import study
 from winnow.replay.derive.late import last_writers
 from winnow.replay.driver import Replayer
 from winnow.replay.graph import Edge
-from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.gate.barriers import Barriers
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.watching import SentMessage
 from winnow.testbed.policy import Moment
+from winnow.testbed.system.addresses import ProcessId
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, StateChange, Trace
 from winnow.trace.file import read_trace

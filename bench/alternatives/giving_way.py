@@ -15,10 +15,10 @@ from unittest.mock import patch
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.claims import Pick
-from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.scheduler import Scheduler
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.dispatch.dispatcher import Dispatcher
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.scheduling.claims import Pick
+from winnow.farm.scheduling.scheduler import Scheduler
 
 WORKERS_TO_A_JOB = 15
 CAMPAIGN_S = 60.0

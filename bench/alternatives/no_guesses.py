@@ -11,11 +11,11 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from winnow.farm import service
 from winnow.farm.coordinator.__main__ import serve
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import pack_outline, unpack_outline
 from winnow.farm.records.history import Entry, Outlined
+from winnow.farm.runtime import service
 from winnow.minimize.outline import Outline
 
 logger = logging.getLogger(__name__)

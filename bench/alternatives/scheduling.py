@@ -12,8 +12,8 @@ from bench.farm import fairness
 from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import claims
-from winnow.farm.coordinator.claims import Claim
+from winnow.farm.scheduling import claims
+from winnow.farm.scheduling.claims import Claim
 from winnow.minimize.search import Search
 
 SECONDS = 300

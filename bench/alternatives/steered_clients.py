@@ -14,10 +14,10 @@ from winnow.replay.driver import Replayer
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
-from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.channels.wiring import Incoming
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
+from winnow.testbed.system.addresses import ProcessId
+from winnow.testbed.wire.wiring import Incoming
 from winnow.trace.events import Input, Message, Trace
 
 

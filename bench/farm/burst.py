@@ -31,7 +31,7 @@ from bench.farm.rig import Rig, cpu_s, local_farm, machine, percentile, running_
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.client import FarmError
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.operate.local import LocalFarm
 
 TRACE_BYTES, LOG_BYTES, DETAIL_BYTES = 2_800_000, 70_000, 5000

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.farm.fleet import Sighting
 from bench.farm.rig import Rig, local_farm, machine, wait_until
 from bench.farm.standin import TARGET, TOPOLOGY, hungry_trace
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 
 JOBS = 40
 WINDOW_S = 120.0

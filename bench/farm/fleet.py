@@ -19,10 +19,10 @@ import uvloop
 from msgspec import Struct
 
 from bench.farm.standin import Planted, StandinPerformer
-from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import Replay, new_session
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Blobs
+from winnow.farm.storage.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.reach import WatchedBlobs
 

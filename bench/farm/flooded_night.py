@@ -22,7 +22,7 @@ import msgspec
 from bench.farm.flooding import CAUSES, Flood
 from bench.farm.rig import Rig, cpu_s, machine, memory_mib, percentile, wait_until
 from bench.farm.standin import TARGET, TOPOLOGY
-from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
 

@@ -18,12 +18,12 @@ from msgspec import Struct
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.minimize.planted import Bug
 from winnow.diagnosis.record import Circumstance, Diagnosis
-from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import Audit, Audited, Fuzz, Fuzzed, Outcome, Task, new_session
 from winnow.farm.packs.checking import check_pack
+from winnow.farm.runtime.tasks import start_watched, stop
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
-from winnow.farm.tasks import start_watched, stop
+from winnow.farm.storage.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox

@@ -28,18 +28,18 @@ from tests.farm.simulation.test_night import _jobs
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_packs import Flood
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator.backlog import LISTED_SAMPLES, MOST_SAMPLES
+from winnow.farm.bugs.records import BugEdit, BugFilter
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job, job_id_for
+from winnow.farm.model.jobs import Job, job_id_for
 from winnow.farm.operate.folder_storage import FolderStorage
 from winnow.farm.records.catalog import ARCHIVED
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
-from winnow.farm.run_tally import tally_since
+from winnow.farm.records.run_tally import tally_since
+from winnow.farm.scheduling.backlog import LISTED_SAMPLES, MOST_SAMPLES
 from winnow.farm.storage.access.calls import Read, Write
 from winnow.farm.storage.access.interface import EMPTY, Append, Page
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.farm.storage.ledger.copy import Copy
-from winnow.farm.triage.records import BugEdit, BugFilter
 from winnow.minimize.search import Limits
 from winnow.trace.hashing import digest
 from winnow.trace.targets.build import Build

@@ -27,7 +27,7 @@ from bench.disguise import disguised
 from bench.farm.rig import Rig, local_farm, machine, percentile, wait_until
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 
 
 @contextmanager

@@ -14,8 +14,8 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, stan
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, Outcome, Replay, Task
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.worker.node import Permit
 
 

@@ -17,7 +17,7 @@ from bench.farm.fleet import Sighting, Transfer
 from winnow.farm.client import Client
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 
 WORKERS_IN_A_FLEET = 250
 LOG_TAIL_CHARACTERS = 2000

@@ -14,7 +14,7 @@ from bench.farm.rig import cpu_s, local_farm, machine, memory_mib, percentile
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.client import Client
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 
 WARM_UP_S = 20
 

@@ -19,8 +19,8 @@ from msgspec import Struct
 from bench.found.subjects import SUBJECTS, UNKNOWN, Heron, Subject
 from bench.hunting.noting_child import NotingSandbox, prepare_fuzzer
 from bench.second_controller.cases import Case
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import NightRequest
+from winnow.farm.model.jobs import Job
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.night.book import Book
 from winnow.night.pace import shift_length_s

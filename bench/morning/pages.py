@@ -21,7 +21,7 @@ import msgspec
 from bench.farm.rig import Rig, cpu_s, local_farm, machine, memory_mib, percentile
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
-from winnow.farm.jobs import Job, group_of
+from winnow.farm.model.jobs import Job, group_of
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import EMPTY

@@ -28,8 +28,8 @@ from bench.meanwhile import worker_seconds
 from bench.nightly.table import Listed, NightRecord, the_list, the_table
 from bench.nightly.truth import Judge, build_with
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import CampaignRequest, NightRequest
+from winnow.farm.model.jobs import Job
 from winnow.night.topologies import with_smaller
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology

@@ -8,8 +8,8 @@ from msgspec import Struct
 
 from bench.found.subjects import UNKNOWN
 from winnow.diagnosis.pattern import pattern_of_result
-from winnow.farm.jobs import Job
-from winnow.farm.triage.records import Bug
+from winnow.farm.bugs.records import Bug
+from winnow.farm.model.jobs import Job
 
 
 class Listed(Struct):

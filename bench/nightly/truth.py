@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from bench.found.subjects import UNKNOWN, Heron, Subject
 from bench.second_controller.cases import Case
 from winnow.diagnosis.record import difference
+from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.client import Client
-from winnow.farm.jobs import Job
-from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.farm.model.jobs import Job
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 

@@ -17,8 +17,8 @@ from aiohttp import web
 
 from winnow.farm.config import BucketConfig, StoreConfig
 from winnow.farm.operate import configure
-from winnow.farm.operate.ports import claim_block
-from winnow.farm.service import tls_context
+from winnow.farm.runtime.ports import claim_block
+from winnow.farm.runtime.service import tls_context
 from winnow.farm.storage.access.calls import Answer, Head, Reply
 from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.storage.blobs.remote import CallFailedError, RemoteStore, Stock, remote_stores

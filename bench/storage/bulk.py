@@ -22,8 +22,8 @@ from bench.storage.clients import TRACE_BYTES, access_in, client, in_processes
 from bench.storage.probe import probing
 from bench.storage.rig import patiently
 from winnow.farm.config import COPIES, Access
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.blobs.remote import by_preference
-from winnow.farm.tasks import stop
 
 PROCESSES = 3  # as there are coordinators
 AT_ONCE = 4  # in one process

@@ -20,7 +20,7 @@ from bench.storage import load
 from bench.storage.clients import TRACE_BYTES, access_in, client
 from bench.storage.rig import patiently
 from winnow.farm.config import Access
-from winnow.farm.tasks import stop
+from winnow.farm.runtime.tasks import stop
 
 LOGS = 2
 PAUSE_S = 0.04

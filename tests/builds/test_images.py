@@ -16,8 +16,8 @@ from tests.testbed.toys import run, toy
 from winnow.builds import archive, bundles
 from winnow.builds.images import pack_image
 from winnow.builds.store import INSTALLS_VARIABLE
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Fuzzed
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.fixes.comparable import comparable_build
 from winnow.onboarding.compose import ComposeFile
 from winnow.trace.errors import BadInputError

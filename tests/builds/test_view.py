@@ -21,9 +21,9 @@ from winnow.replay.stepping import SteppingReplayer
 from winnow.testbed.clock import skipping
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.options import Options
 from winnow.testbed.processes.installs import install, tree_of
+from winnow.testbed.system.namespaces import Namespaces, NamespacesDeniedError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import StateChange, Trace
 from winnow.trace.outcome import Reason

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from bench.corpus import kestrel, trigger
 from bench.farm.rig import Rig, local_farm, wait_until
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.minimize.certificate import verify
 from winnow.testbed.recorder import record
 from winnow.trace.file import parse_trace

@@ -7,8 +7,8 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import StoredBuild
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
-from winnow.farm.triage.records import StoredBuild
 from winnow.replay.attempt import Attempt
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from winnow.farm.frontend.api.shapes import NightReport
-from winnow.farm.jobs import NIGHTS, Job, Night
-from winnow.farm.night_complaints import complaints_about
+from winnow.farm.intake.shapes import NightReport
+from winnow.farm.model.jobs import NIGHTS, Job, Night
+from winnow.farm.nights.complaints import complaints_about
 from winnow.night.book import Book
 from winnow.night.counts import ShiftCounts
 from winnow.night.coverage import coverage_of

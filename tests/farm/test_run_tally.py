@@ -2,9 +2,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import CAMPAIGNS, NIGHTS, Job, Night
+from winnow.farm.model.jobs import CAMPAIGNS, NIGHTS, Job, Night
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.run_tally import tally_runs
+from winnow.farm.records.run_tally import tally_runs
 
 
 @pytest.mark.anyio

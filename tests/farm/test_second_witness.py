@@ -9,13 +9,13 @@ import pytest
 
 from bench.farm.standin import TARGET, Planted, standin_trace
 from tests.minimize.planted import RECORDED, Bug
+from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import WorkerListing
-from winnow.farm.jobs import REPLAYS, Job
+from winnow.farm.intake.shapes import WorkerListing
+from winnow.farm.model.jobs import REPLAYS, Job
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.records.history import AttemptRow, JobHistory
 from winnow.farm.records.roster import WorkerState
-from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.checking import Assurance, BugCheck
 from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.replaying import FailingTrace, ReplayOrder

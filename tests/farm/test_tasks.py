@@ -11,9 +11,9 @@ import uvloop
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.operate import configure
-from winnow.farm.operate.ports import claim_block
+from winnow.farm.runtime.ports import claim_block
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access import bus
-from winnow.farm.tasks import stop
 
 # Runs a real node, in which one of the long-lived tasks has been replaced by one that ends.
 BROKEN_NODE = """

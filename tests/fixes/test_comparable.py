@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.judging import under_each_judge
-from winnow.testbed.declared.judge import Judge
+from winnow.testbed.judge.judge import Judge
 from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant

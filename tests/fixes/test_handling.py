@@ -16,10 +16,10 @@ from tests.fixes.scripted import DOWN, UP, build, quickly_checked, record
 from tests.fixes.test_blinded import HARM, ONE_LEADER, judged_by, split_brain
 from tests.fixes.test_comparable import KESTREL
 from winnow import api
+from winnow.farm.bugs.records import StoredBuild
 from winnow.farm.messages import Audit
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.originals import _amended
-from winnow.farm.triage.records import StoredBuild
 from winnow.farm.worker.auditing import check_log
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.judging import run_under_each_judge, under_each_judge

@@ -12,10 +12,10 @@ from winnow.fuzz.campaign import fuzz
 from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import Shift
 from winnow.testbed.options import Options
-from winnow.testbed.processes.idleness import used_cpu_s
 from winnow.testbed.recorder import record
 from winnow.testbed.settling import hangs
 from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.system.idleness import used_cpu_s
 from winnow.trace.events import Summary
 from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.scenarios.lines import SETTLE, Line

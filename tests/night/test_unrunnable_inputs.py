@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from tests.farm.test_night_complaints import SOUND, report_of
 from tests.night.toys import toy_target
-from winnow.farm.jobs import CampaignPlan
-from winnow.farm.night_complaints import complaints_about, remarks_on
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.nights.complaints import complaints_about, remarks_on
 from winnow.farm.worker import child
 from winnow.farm.worker.child_requests import RunFuzzer
 from winnow.fuzz.knowledge import Knowledge

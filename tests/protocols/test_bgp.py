@@ -3,8 +3,8 @@
 import pytest
 
 from winnow.protocols.bfd import bfd_label
-from winnow.testbed.framing.bgp import bgp_splitters
-from winnow.testbed.framing.pieces import FramingError
+from winnow.testbed.wire.framing.bgp import bgp_splitters
+from winnow.testbed.wire.framing.pieces import FramingError
 
 
 def message(kind: int, body: str = "") -> bytes:

@@ -11,9 +11,9 @@ from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.report.orderings import orderings_in_words
 from winnow.report.scenario import scenario_of
-from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.file import read_trace

@@ -17,9 +17,9 @@ from winnow.cli.local.replay import replay
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
 from winnow.replay.rival import on_one_core
-from winnow.testbed.channels import core_waits
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.run import Run
+from winnow.testbed.system import core_waits
+from winnow.testbed.system.poller import Poller
 from winnow.trace.file import encode_trace
 
 

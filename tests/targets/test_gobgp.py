@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from bench.farm.rig import local_farm, wait_until
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 

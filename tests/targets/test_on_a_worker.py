@@ -10,8 +10,8 @@ import pytest
 
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.builds.bundles import archive_of
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.outbox import Outbox

@@ -140,7 +140,7 @@ def test_a_replay_that_the_controller_spoils_says_whose_doing_that_is(
     monkeypatch.setattr(Usage, "is_crowded", False)  # whatever else runs on this machine
     with monkeypatch.context() as calm:
         calm.setattr(Strain, "_upset", None)
-        calm.setattr("winnow.testbed.channels.poller._STALL_S", inf)
+        calm.setattr("winnow.testbed.system.poller._STALL_S", inf)
         attempt = replayer.attempt()
     assert (attempt.outcome, attempt.is_unknown) == ("inconclusive", True)
 

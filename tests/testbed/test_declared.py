@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from tests.cli.test_commands import as_json, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.testbed import testbed
-from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.declared.states import StateInvariant
+from winnow.testbed.judge.states import StateInvariant
 from winnow.testbed.options import Options
-from winnow.testbed.processes import reaper
 from winnow.testbed.settling import grace
+from winnow.testbed.system import reaper
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.errors import BadInputError
 from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant

@@ -9,11 +9,11 @@ import pytest
 from tests.cli.test_commands import as_json, winnow
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
-from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.private_wiring import PrivateWiring
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.recorder import record
 from winnow.testbed.run import Run
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.events import Summary
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import Line

@@ -28,9 +28,9 @@ from winnow.fuzz.campaign import fuzz
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
-from winnow.testbed.processes import reaper
 from winnow.testbed.processes.member import Member
 from winnow.testbed.recorder import record
+from winnow.testbed.system import reaper
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant

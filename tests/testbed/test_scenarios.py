@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, TO_SWITCH_1, all_of, flow_mods, run, toy
-from winnow.testbed.channels.poller import Wire
 from winnow.testbed.options import Options
+from winnow.testbed.system.poller import Wire
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Settle, StateChange
 from winnow.trace.output import output_of
 from winnow.trace.targets.target import TargetFile

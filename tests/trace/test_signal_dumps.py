@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.judging.test_logged_violations import judged
+from tests.testbed.verdict.test_logged_violations import judged
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.sameness import may_be_same_crash, same_violation
 from winnow.trace.violation import Violation

@@ -1,6 +1,6 @@
 """A bug in one line, as every command that lists bugs prints it."""
 
-from winnow.farm.triage.records import Bug
+from winnow.farm.bugs.records import Bug
 from winnow.trace.words import counted
 
 

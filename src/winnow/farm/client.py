@@ -20,15 +20,15 @@ import msgspec
 
 from winnow.builds import bundles
 from winnow.builds.store import draft_file
+from winnow.farm.bugs import records
+from winnow.farm.bugs.records import Bug, BugFilter, StoredBuild
 from winnow.farm.config import Access, TokenRight
-from winnow.farm.frontend.api import shapes
-from winnow.farm.ids import PACKED_ID
-from winnow.farm.jobs import Job, Receipt
-from winnow.farm.machines.pools import JoinRequest
+from winnow.farm.intake import shapes
+from winnow.farm.model.ids import PACKED_ID
+from winnow.farm.model.jobs import Job, Receipt
+from winnow.farm.model.pools import JoinRequest
+from winnow.farm.model.teams import Priority
 from winnow.farm.records.history import JobHistory
-from winnow.farm.teams import Priority
-from winnow.farm.triage import records
-from winnow.farm.triage.records import Bug, BugFilter, StoredBuild
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError

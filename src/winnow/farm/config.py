@@ -7,7 +7,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from winnow.farm.teams import DEFAULT_TEAM, TeamName
+from winnow.farm.model.teams import DEFAULT_TEAM, TeamName
 from winnow.trace.errors import BadInputError
 
 FEWEST_STORES = 5  # of a farm whose data survives the loss of any two

@@ -24,8 +24,8 @@ from msgspec.structs import force_setattr
 from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.config import JobLimits
-from winnow.farm.jobs import Campaign, Receipt
-from winnow.farm.machines.pools import voice_of
+from winnow.farm.model.jobs import Campaign, Receipt
+from winnow.farm.model.pools import voice_of
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline

@@ -16,8 +16,8 @@ from itertools import product
 
 import msgspec
 
-from winnow.testbed.framing.pieces import FramingError
-from winnow.testbed.framing.splitters import FRAMINGS
+from winnow.testbed.wire.framing.pieces import FramingError
+from winnow.testbed.wire.framing.splitters import FRAMINGS
 from winnow.trace.events import Message
 from winnow.trace.scenarios.shapes import is_text
 from winnow.trace.targets.processes import ChannelSpec

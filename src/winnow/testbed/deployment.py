@@ -11,35 +11,35 @@ from dataclasses import dataclass
 
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
-from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.choosing import make_wiring
-from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.proxy import Proxy, switches_opener
 from winnow.testbed.channels.stand_in import StandIn
-from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
-from winnow.testbed.declared.judge import Judge
-from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.namespaces import Namespaces, NamespacesDeniedError
-from winnow.testbed.judging.log_watch import LogWatch
-from winnow.testbed.judging.tracebacks import TracebackWatch
+from winnow.testbed.judge.judge import Judge
+from winnow.testbed.judge.states import Groups, StateInvariant
+from winnow.testbed.logs.log_files import is_cut
+from winnow.testbed.logs.log_watch import LogWatch
+from winnow.testbed.openflow.control import ControlPort
+from winnow.testbed.openflow.switch_processes import make_network
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.full_disks import FullDisks
-from winnow.testbed.processes.log_files import is_cut
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.supervisor import Supervisor
+from winnow.testbed.processes.tracebacks import TracebackWatch
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
-from winnow.testbed.settling.quiet import Quiet
-from winnow.testbed.switch_processes import make_network
+from winnow.testbed.system.addresses import ProcessId
+from winnow.testbed.system.namespaces import Namespaces, NamespacesDeniedError
+from winnow.testbed.system.poller import Poller
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.quiet import Quiet
+from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason

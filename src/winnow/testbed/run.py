@@ -22,19 +22,18 @@ from winnow.builds.trees import ProvidedTree
 from winnow.builds.working_trees import cut_to_fit, first_change, unfrozen_among
 from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
-from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError, FloodError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import FailedInputs
-from winnow.testbed.judging.patience import after_any_loading, after_any_outage, after_any_timeout
+from winnow.testbed.openflow.control import ControlPort
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
-from winnow.testbed.processes.idleness import count_awake, cpu_waits_s
 from winnow.testbed.processes.installs import install, local_supplies
 from winnow.testbed.recording import Recording
 from winnow.testbed.routers.testbed import RouterTestbed
 from winnow.testbed.settling.hangs import find_hang
+from winnow.testbed.settling.patience import after_any_loading, after_any_outage, after_any_timeout
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
     Settled,
@@ -45,6 +44,7 @@ from winnow.testbed.settling.settle import (
     start_up,
 )
 from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.system.idleness import count_awake, cpu_waits_s
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace import crashes

@@ -18,19 +18,19 @@ from contextlib import nullcontext
 from math import inf
 from pathlib import Path
 
-from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.clock.steering import ClockSteering
-from winnow.testbed.clock.strides import SHORTEST_S, Stride, Strides
 from winnow.testbed.deployment import Deployment
 from winnow.testbed.errors import StartError
-from winnow.testbed.health.phases import Phase, Sign
+from winnow.testbed.health.spinning import SpinWatch
 from winnow.testbed.health.watch import HealthWatch
-from winnow.testbed.judging.referee import Referee
+from winnow.testbed.openflow.phases import Phase, Sign
+from winnow.testbed.pacing.steering import ClockSteering
+from winnow.testbed.pacing.strides import SHORTEST_S, Stride, Strides
 from winnow.testbed.policy import Moment
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.process import Process
-from winnow.testbed.settling.spinning import SpinWatch
+from winnow.testbed.system.poller import Stalls
+from winnow.testbed.verdict.referee import Referee
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target

@@ -14,14 +14,14 @@ from msgspec.structs import replace
 
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, as_json
-from tests.farm.triage.failures import failure, save
+from tests.farm.bugs.failures import failure, save
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
+from winnow.farm.bugs.records import FixCheck
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import NightRequest
+from winnow.farm.model.jobs import Job
 from winnow.farm.operate.local import LocalFarm
 from winnow.farm.storage.access.client import connect
-from winnow.farm.triage.records import FixCheck
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.targets.build import build_of

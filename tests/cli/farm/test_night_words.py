@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.cli.farm.night import _describe
-from winnow.farm.frontend.api.shapes import NightReport
-from winnow.farm.jobs import Job
-from winnow.farm.night_verdict import fails_a_night, judge_night
-from winnow.farm.triage.records import Bug, BugState
+from winnow.farm.bugs.records import Bug, BugState
+from winnow.farm.intake.shapes import NightReport
+from winnow.farm.model.jobs import Job
+from winnow.farm.nights.verdict import fails_a_night, judge_night
 from winnow.night.book import Book
 from winnow.night.coverage import coverage_of
 

@@ -20,14 +20,14 @@ from tests.fixes.test_handling import as_a_process
 from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
 from winnow import api
 from winnow.cli import connection
+from winnow.farm.bugs.records import FixCheck
+from winnow.farm.bugs.service import Triage
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
 from winnow.farm.rechecks.bug_traces import traces_of_bug
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.storage.access.client import connect
-from winnow.farm.triage.records import FixCheck
-from winnow.farm.triage.service import Triage
 
 NO_FUZZING = ("-t", "ring:4", "--count", "1", "--events", "0")
 

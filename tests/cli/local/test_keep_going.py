@@ -23,9 +23,9 @@ from tests.fixes.scripted import build
 from tests.night.toys import record_cuts, toy_target
 from winnow.builds.trees import ProvidedTree
 from winnow.cli.local import keep_going
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import Receipt
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.intake.shapes import NightRequest
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.operate import folder_storage
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.testbed.errors import ControllerError

@@ -1,7 +1,7 @@
-from winnow.farm.coordinator.job_runs.base import JobProgress
 from winnow.farm.coordinator.tenure import advance
-from winnow.farm.jobs import Job
+from winnow.farm.job_runs.base import JobProgress
 from winnow.farm.messages import in_batches
+from winnow.farm.model.jobs import Job
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 
 

@@ -3,8 +3,8 @@
 from typing import Any
 
 from winnow.diagnosis.record import Circumstance, Diagnosis
-from winnow.farm.coordinator.backlog import Backlog
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
+from winnow.farm.scheduling.backlog import Backlog
 
 
 def diagnosis(*circumstances: Circumstance) -> Diagnosis:

@@ -14,13 +14,13 @@ from tests.farm.frontend.api.test_app import NIGHT
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.client import Client, TokenError
 from winnow.farm.config import Token
-from winnow.farm.machines import keys
-from winnow.farm.machines.pools import JoinRequest, in_any_pool, name_in_pool, voice_of
-from winnow.farm.machines.shares import DiskQuotas
 from winnow.farm.messages import WORKER_PROTOCOL
+from winnow.farm.model.pools import JoinRequest, in_any_pool, name_in_pool, voice_of
 from winnow.farm.records.roster import MISSING_S, Presence, Roster
 from winnow.farm.records.tokens import TokenBook, digest_of
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError
+from winnow.farm.storage.machines import keys
+from winnow.farm.storage.machines.shares import DiskQuotas
 
 
 @pytest.fixture

@@ -17,10 +17,8 @@ from msgspec.structs import replace
 from bench.storage.blob_rig import stocks_of
 from bench.storage.rig import until
 from winnow.farm.config import Access, BucketConfig
-from winnow.farm.jobs import Receipt
-from winnow.farm.machines import gatekeeper, shares
-from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.messages import Taken
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.readiness import all_whole
 from winnow.farm.storage.access.calls import Report
@@ -31,6 +29,8 @@ from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.server import SAVES_AT_ONCE, BlobServer
 from winnow.farm.storage.ledger.blob_supervisor import BlobSupervisor
+from winnow.farm.storage.machines import gatekeeper, shares
+from winnow.farm.storage.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.worker.outbox import Outbox
 from winnow.trace.hashing import digest, manifest_of
 

@@ -25,10 +25,9 @@ from bench.storage.rig import STORES, Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup import WINNOW, jobs_of
 from tests.minimize.planted import Bug
 from winnow.farm.config import Access, StoreAddress, Token
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import Receipt
-from winnow.farm.machines.keys import REVOKED_LOG
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.intake.shapes import NightRequest
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.operate import backup, revocations
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
@@ -45,6 +44,7 @@ from winnow.farm.storage.blobs import client
 from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.remote import Listing, by_preference
 from winnow.farm.storage.ledger import copy, epochs
+from winnow.farm.storage.machines.keys import REVOKED_LOG
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import Manifest, blob_id, manifest_of
 

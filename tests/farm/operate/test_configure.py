@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from winnow.farm.operate import configure, ports
+from winnow.farm.operate import configure
 from winnow.farm.operate.local import LocalFarm
+from winnow.farm.runtime import ports
 from winnow.trace.errors import BadInputError
 
 STORES = ["s1", "s2", "s3", "s4", "s5"]
@@ -91,7 +92,7 @@ def test_a_farm_that_is_just_starting_keeps_its_ports_though_all_are_claimed(
 def test_a_farm_keeps_off_the_ports_of_outgoing_connections(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("winnow.farm.operate.ports.ephemeral_ports", lambda: range(12_025, 32_768))
+    monkeypatch.setattr("winnow.farm.runtime.ports.ephemeral_ports", lambda: range(12_025, 32_768))
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     assert max(ports.claim_block(tmp_path) for _ in range(10)) < 12_000
 

@@ -13,7 +13,7 @@ from bench.storage.blob_rig import S3Server
 from bench.storage.rig import STORES, Rig, patiently, running_stores
 from tests.farm.operate.test_backup_faults import a_trace, copies_of, submit, winnow
 from tests.farm.records.test_earlier_farms import farm_of
-from winnow.farm.frontend.desk import Frontend
+from winnow.farm.intake.desk import Frontend
 from winnow.farm.operate import lost_blobs, named_blobs
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs

@@ -206,7 +206,11 @@ def _next_version(folder: Path) -> Path:
     shutil.copytree(Path(winnow.__file__).parent, folder / "winnow")
     for file, old, new in [
         ("__init__.py", winnow.__version__, "next"),
-        ("farm/jobs.py", "\n    submitted_by:", '\n    of_next: str = "new"\n    submitted_by:'),
+        (
+            "farm/model/jobs.py",
+            "\n    submitted_by:",
+            '\n    of_next: str = "new"\n    submitted_by:',
+        ),
     ]:
         text = (folder / "winnow" / file).read_text()
         assert old in text

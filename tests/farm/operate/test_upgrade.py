@@ -24,7 +24,7 @@ from bench.farm.rig import wait_until
 from tests.farm.operate.test_local import winnow
 from winnow.farm.client import Client, TokenError
 from winnow.farm.operate.local import LocalFarm
-from winnow.farm.operate.ports import claim_block
+from winnow.farm.runtime.ports import claim_block
 from winnow.minimize.certificate import verify
 
 ARCHIVES = Path(__file__).with_name("earlier_farms")

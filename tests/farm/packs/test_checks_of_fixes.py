@@ -10,18 +10,18 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, standin_trace
+from tests.farm.bugs.failures import failure, save
 from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.frontend.api.served import served
 from tests.farm.packs.test_packs_in_use import _found, _intake_of, _pack
 from tests.farm.simulation.test_night_accounts import REQUEST
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.storage.access.memory import MemoryStorage
-from tests.farm.triage.failures import failure, save
 from winnow.farm.client import Client
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.coordinator.pack_sorting import PackSorting
+from winnow.farm.intake.packs import packed_id
+from winnow.farm.nights.pack_sorting import PackSorting
 from winnow.farm.packs.counts import PackCounts
-from winnow.farm.packs.service import packed_id
 from winnow.farm.rechecks.farm_replays import Leftovers
 from winnow.farm.rechecks.leftovers import NotFixedError, sort_leftovers
 from winnow.farm.storage.access.interface import EMPTY

@@ -12,8 +12,8 @@ import pytest
 from bench.farm.standin import standin_trace
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.packs.file import traces_in
 from winnow.farm.worker.outbox import Outbox
 from winnow.trace.hashing import blob_id

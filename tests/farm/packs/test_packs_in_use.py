@@ -16,13 +16,13 @@ from tests.farm.worker.test_performer import _performer, _permit
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.client import Client
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import CampaignPlan, Receipt
+from winnow.farm.intake.pack_intake import PackIntake
+from winnow.farm.intake.packs import packed_id
 from winnow.farm.messages import MAX_ENCLOSED_BYTES, Audit, Audited, Found, Taken, Task
+from winnow.farm.model.jobs import CampaignPlan, Receipt
+from winnow.farm.model.teams import Commission
 from winnow.farm.packs.file import looks_of, make_pack, traces_in
-from winnow.farm.packs.intake import PackIntake
-from winnow.farm.packs.service import packed_id
 from winnow.farm.records.night_log import NightLog, PackSaved
-from winnow.farm.teams import Commission
 from winnow.farm.worker.outbox import Outbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
@@ -107,7 +107,7 @@ def test_a_coordinator_saves_only_so_much_for_one_machine(monkeypatch: pytest.Mo
             await intake.take(_found(night, _pack(night, TRACES[1]), "a"))
         await intake.take(_found(night, _pack(night, TRACES[2]), "b"))
 
-    monkeypatch.setattr("winnow.farm.packs.intake._SHARE_OF_A_QUOTA", 0)
+    monkeypatch.setattr("winnow.farm.intake.pack_intake._SHARE_OF_A_QUOTA", 0)
     asyncio.run(story())
 
 

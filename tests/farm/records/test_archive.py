@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records import history
 from winnow.farm.records.archive import archive_ended_jobs, read_history
 from winnow.farm.records.catalog import Catalog

@@ -4,12 +4,12 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import served
 from tests.farm.storage.access.memory import MemoryStorage
-from tests.farm.triage.failures import failure, save
 from winnow.farm.client import Client
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job, NotFoundError
+from winnow.farm.model.jobs import Job, NotFoundError
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
 from winnow.farm.records import checkpoint
 from winnow.farm.records.archive import archive_ended_jobs

@@ -15,18 +15,18 @@ from msgspec import Struct
 
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.nights import Nights
+from winnow.farm.bugs.service import Triage
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.nights.leading import Nights
 from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.run_tally import tally_runs
 from winnow.farm.records.tokens import TokenBook
-from winnow.farm.run_tally import tally_runs
 from winnow.farm.storage.access.calls import Write
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.storage.ledger.copy import Copy
-from winnow.farm.triage.service import Triage
 from winnow.minimize.entries import Entry
 from winnow.minimize.ledger import SearchLedger
 

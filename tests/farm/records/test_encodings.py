@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.frontend.desk import Frontend, KeyInUseError
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.intake.desk import Frontend, KeyInUseError
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same, lasting_id_of
 from winnow.trace.targets.target import DEFAULT_INVARIANTS

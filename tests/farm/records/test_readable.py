@@ -11,18 +11,18 @@ from msgspec.structs import replace
 
 from bench.farm.standin import Planted, standin_trace
 from chaos.material import tripwire_specimen
+from tests.farm.bugs.failures import failure, save
+from tests.farm.bugs.test_service import new_triage
 from tests.farm.frontend.api.served import served
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import Contents, MemoryStorage
-from tests.farm.triage.failures import failure, save
-from tests.farm.triage.test_service import new_triage
 from tests.minimize.planted import Bug
+from winnow.farm.bugs.records import LOG, BugEdit
 from winnow.farm.client import Client
 from winnow.farm.coordinator import tenure
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.storage.access.interface import EMPTY
-from winnow.farm.triage.records import LOG, BugEdit
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.trace.errors import BadInputError

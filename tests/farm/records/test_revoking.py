@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.machines.keys import machine_named_in, new_key, stem_of
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.records.roster import Presence, Roster, _Change
+from winnow.farm.storage.machines.keys import machine_named_in, new_key, stem_of
 from winnow.trace.errors import BadInputError
 
 POOL = "gke-winnow-production-europe-west4-fuzzing-pool-7f9c2a1b"

@@ -4,7 +4,7 @@ from msgspec import msgpack
 
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.testbed.toys import RING, toy
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.records.encodings import holds_the_same
 from winnow.trace.targets.target import Target
 

@@ -5,7 +5,7 @@ import pytest
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenBook
-from winnow.farm.tasks import stop
+from winnow.farm.runtime.tasks import stop
 
 pytestmark = pytest.mark.anyio
 

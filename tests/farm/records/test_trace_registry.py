@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import NotFoundError
+from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.model.jobs import NotFoundError
 from winnow.farm.records import trace_registry
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import Saved
 from winnow.farm.storage.access.interface import Append, Page, UnavailableError
-from winnow.farm.triage.records import ReplayRequest
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.hashing import digest
 

@@ -14,9 +14,10 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import admission, tenure
-from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.coordinator import tenure
+from winnow.farm.model.jobs import CampaignPlan, Job
 from winnow.farm.records import history
+from winnow.farm.scheduling import admission
 from winnow.farm.storage.access.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
 from winnow.trace.targets.target import Target

@@ -23,8 +23,8 @@ from bench.farm.standin import (
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 

@@ -7,8 +7,8 @@ from tests.farm.simulation import test_night_accounts, test_sick_campaigns
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
 from tests.farm.simulation.world import World
-from winnow.farm.jobs import JobVerdict
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome
+from winnow.farm.model.jobs import JobVerdict
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
 # ruff: noqa: F811

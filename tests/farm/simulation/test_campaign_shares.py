@@ -21,11 +21,11 @@ from tests.farm.simulation.test_sharing import _submit_endless
 from tests.farm.simulation.test_standstills import ENDLESS, _fuzz, fuzzing  # noqa: F401 (a fixture)
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Task
-from winnow.farm.teams import Commission, Priority
-from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.model.teams import Commission, Priority
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search
 

@@ -12,9 +12,9 @@ from tests.farm.simulation.test_flood import UNLIKE
 from tests.farm.simulation.test_night import _find, _report, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.world import World
-from winnow.farm.frontend.api.shapes import NightReport
+from winnow.farm.bugs.records import BugEdit
+from winnow.farm.intake.shapes import NightReport
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.triage.records import BugEdit
 from winnow.farm.worker.node import Permit
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 

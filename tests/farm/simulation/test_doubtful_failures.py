@@ -15,11 +15,11 @@ from tests.farm.simulation.test_night_accounts import _start as _start_night
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.test_sick_campaigns import _ended, _start
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator.job_runs.base import JobProgress
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.tenure import Tenure
-from winnow.farm.jobs import Job
+from winnow.farm.job_runs.base import JobProgress
+from winnow.farm.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.model.jobs import Job
 from winnow.farm.worker.node import Permit
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason, Trouble

@@ -8,19 +8,19 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
+from tests.farm.bugs.races import AWAY, BACK, HELPED, HISTORY, PLAIN, RESULT, Racing
 from tests.farm.simulation.flood import submit_planted
 from tests.farm.simulation.schedule import check_records, check_starts
 from tests.farm.simulation.test_night import _report, _start_night
 from tests.farm.simulation.world import World
-from tests.farm.triage.races import AWAY, BACK, HELPED, HISTORY, PLAIN, RESULT, Racing
 from tests.minimize import planted
 from winnow.cli.bug_line import describe_bug
 from winnow.diagnosis.record import Diagnosis
+from winnow.farm.bugs.records import Bug, BugEdit
+from winnow.farm.bugs.second_search import second_search_of
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job
 from winnow.farm.messages import Failed, Outcome, Replay, Replayed
-from winnow.farm.triage.records import Bug, BugEdit
-from winnow.farm.triage.second_search import second_search_of
+from winnow.farm.model.jobs import Job
 from winnow.replay.attempt import Attempt, Subsequence
 
 RACE = Diagnosis("loop", "dead", course="never-mended", is_course_certain=True)

@@ -14,10 +14,10 @@ from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.test_night import _shifts
 from tests.farm.simulation.world import World
 from tests.minimize.planted import RECORDED, Bug
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import Audit, Audited, Fuzz, Fuzzed, Outcome, Replay, Replayed, Task
-from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.model.jobs import CampaignPlan, Job
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
 

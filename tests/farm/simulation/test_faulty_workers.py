@@ -20,7 +20,6 @@ from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryBus
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     Assemble,
     Assembled,
@@ -34,6 +33,7 @@ from winnow.farm.messages import (
     Task,
     pack_outline,
 )
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.records import history
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt

@@ -10,9 +10,10 @@ from bench.farm.standin import Planted, hungry_trace, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator import admission, tenure
-from winnow.farm.coordinator.backlog import TRIES_IN_FRONT
-from winnow.farm.jobs import Job
+from winnow.farm.coordinator import tenure
+from winnow.farm.model.jobs import Job
+from winnow.farm.scheduling import admission
+from winnow.farm.scheduling.backlog import TRIES_IN_FRONT
 
 NEEDS_MORE = Kind(("same-thing-changing", "takeover", "replica-restart"), inputs=5)
 NEEDS_LESS = Kind((), inputs=2)

@@ -22,11 +22,11 @@ from tests.farm.simulation.test_night import _shifts
 from tests.farm.simulation.world import Node, World
 from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.admission import home_of
-from winnow.farm.coordinator.assignments import PREPARATION_S
-from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.frontend.api.shapes import NightRequest
+from winnow.farm.dispatch.assignments import PREPARATION_S
+from winnow.farm.dispatch.dispatcher import Dispatcher
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import ROLL, Call, Outcome, Task, agent_subject
+from winnow.farm.scheduling.admission import home_of
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.node import Permit

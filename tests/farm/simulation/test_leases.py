@@ -13,8 +13,8 @@ from tests.farm.simulation.test_faulty_workers import CAUSE, TRACE, _history
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryBus
 from tests.minimize.planted import Bug
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, Fuzz, Outcome, Replay, Task, machine_of
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.worker.node import Permit, Worker
 from winnow.minimize.search import Search
 from winnow.trace.outcome import OutcomeTally, Reason

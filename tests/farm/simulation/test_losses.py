@@ -11,9 +11,9 @@ from bench.farm.standin import Planted, StandinPerformer, hungry_trace, plan_for
 from tests.farm.simulation.world import Node, World
 from tests.farm.storage.access.memory import Faults, MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.admission import LEAST_ACTIVE
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import Assemble, Failed, Outcome, Replay, Task
+from winnow.farm.scheduling.admission import LEAST_ACTIVE
 from winnow.farm.storage.access.interface import (
     DamagedError,
     Health,

@@ -12,8 +12,8 @@ from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_one_machine import EVIL
 from tests.farm.simulation.world import World
-from winnow.farm.jobs import JobVerdict
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.model.jobs import JobVerdict
 from winnow.farm.worker.node import Permit
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 

@@ -11,11 +11,11 @@ from tests.farm.simulation.schedule import check_answer, check_records, check_st
 from tests.farm.simulation.test_flood import NEEDS_LESS, NEEDS_MORE, UNLIKE
 from tests.farm.simulation.world import World
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.shapes import NightReport, NightRequest
-from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.intake.shapes import NightReport, NightRequest
+from winnow.farm.model.jobs import CampaignPlan, Job
 from winnow.farm.records import night_log
 from winnow.farm.records.night_log import EndedShift
-from winnow.farm.run_tally import tally_since
+from winnow.farm.records.run_tally import tally_since
 from winnow.night.book import Book, unpack
 
 

@@ -14,11 +14,11 @@ from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.shapes import NightReport, NightRequest
-from winnow.farm.frontend.desk import KeyInUseError
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.intake.desk import KeyInUseError
+from winnow.farm.intake.shapes import NightReport, NightRequest
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.night_complaints import complaints_about, remarks_on
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.nights.complaints import complaints_about, remarks_on
 from winnow.farm.storage.access.interface import NoSuchBlobError, UnavailableError
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge

@@ -11,7 +11,7 @@ from tests.farm.simulation.test_night import _find, world  # noqa: F401 (a fixtu
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
-from winnow.farm.triage.records import BugEdit
+from winnow.farm.bugs.records import BugEdit
 from winnow.night.pace import fuzzing_seconds
 
 # ruff: noqa: F811

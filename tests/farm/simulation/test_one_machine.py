@@ -29,9 +29,9 @@ from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import RECORDED, Bug
 from winnow.diagnosis.record import Diagnosis
+from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import CampaignPlan, Job, job_id_for
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -48,8 +48,8 @@ from winnow.farm.messages import (
     pack_outline,
     unpack_outline,
 )
+from winnow.farm.model.jobs import CampaignPlan, Job, job_id_for
 from winnow.farm.records import history
-from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.disk import ReplayTimesLog
 from winnow.farm.worker.node import Permit
 from winnow.fixes.checking import Assurance, BugCheck

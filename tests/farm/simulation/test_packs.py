@@ -16,19 +16,19 @@ from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_night import _jobs, _report, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.world import Node, World
-from winnow.farm.coordinator import pack_sorting
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import NotFoundError, Receipt
+from winnow.farm.frontend.duplicates import list_duplicates, unpack_duplicates
+from winnow.farm.intake.pack_intake import PackIntake
 from winnow.farm.messages import Audit, Audited, Found, Outcome, Task
-from winnow.farm.night_accounts import summed
-from winnow.farm.night_complaints import remarks_on
+from winnow.farm.model.jobs import NotFoundError, Receipt
+from winnow.farm.model.teams import Commission
+from winnow.farm.nights import pack_sorting
+from winnow.farm.nights.complaints import remarks_on
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive
 from winnow.farm.packs.counts import read_counts
-from winnow.farm.packs.duplicates import list_duplicates, unpack_duplicates
 from winnow.farm.packs.file import MAGIC, looks_of, make_pack
-from winnow.farm.packs.intake import PackIntake
+from winnow.farm.records.night_accounts import summed
 from winnow.farm.records.night_log import Entry, PackSaved
-from winnow.farm.teams import Commission
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.outbox import Outbox
 from winnow.minimize.search import Limits
@@ -70,7 +70,7 @@ class Flood:
 @pytest.fixture
 def flood(world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Flood:
     monkeypatch.setattr("os.fsync", lambda _: None)  # no disk loses power here
-    monkeypatch.setattr("winnow.farm.nights.ENTRIES_IN_A_VOLUME", 40)
+    monkeypatch.setattr("winnow.farm.nights.leading.ENTRIES_IN_A_VOLUME", 40)
     return Flood(world, tmp_path)
 
 
@@ -244,7 +244,7 @@ def test_a_bug_that_comes_once_in_a_flood_has_its_result_within_three_minutes(
 def test_a_spot_check_lists_a_bug_whose_first_guesses_are_those_of_the_common_one(
     world: World, flood: Flood, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("winnow.farm.coordinator.backlog.LISTED_SAMPLES", 2)
+    monkeypatch.setattr("winnow.farm.scheduling.backlog.LISTED_SAMPLES", 2)
 
     async def story() -> None:
         await flood.start(coordinators=1)

@@ -21,7 +21,7 @@ from tests.minimize.planted import Bug
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.app import make_app
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.farm.storage.access.calls import Answer, Caller, Head, LedgerCall, Reply, Report
 from winnow.farm.storage.access.client import ReplicatedStorage
 from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError

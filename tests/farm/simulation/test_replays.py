@@ -5,8 +5,8 @@ import pytest
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.jobs import NotFoundError
-from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.model.jobs import NotFoundError
 
 TRACE = standin_trace(Planted(Bug(5, (frozenset(),)), replay_s=4.0), "loop", "run")
 

@@ -3,9 +3,9 @@
 import pytest
 
 from tests.farm.simulation.schedule import run_flooded_schedule, run_schedule
-from winnow.farm.coordinator import dispatcher
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import Job
+from winnow.farm.dispatch import dispatcher
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.catalog import Catalog
 
 

@@ -10,11 +10,11 @@ from tests.farm.simulation.schedule import check_answer, check_records
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import admission
-from winnow.farm.coordinator.backlog import Backlog
-from winnow.farm.jobs import Job
 from winnow.farm.messages import Assemble, Outcome, Task
+from winnow.farm.model.jobs import Job
 from winnow.farm.records import history
+from winnow.farm.scheduling import admission
+from winnow.farm.scheduling.backlog import Backlog
 from winnow.farm.worker.node import Permit
 
 EASY = Planted(Bug(20, (frozenset([4, 10]),)), replay_s=1.0)

@@ -17,9 +17,9 @@ from tests.farm.simulation.test_faulty_workers import TRACE
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryBlobs
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.frontend.api.reading import view_of
-from winnow.farm.jobs import Job, job_id_for
+from winnow.farm.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import (
     Audited,
     Failed,
@@ -32,9 +32,9 @@ from winnow.farm.messages import (
     pack_outline,
     unpack_outline,
 )
+from winnow.farm.model.jobs import Job, job_id_for
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.storage.access.interface import UnavailableError
-from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Limits
 from winnow.replay.attempt import Attempt

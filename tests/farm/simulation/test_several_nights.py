@@ -11,8 +11,8 @@ from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.intake.shapes import NightRequest
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.minimize.search import Limits
 
 
@@ -34,7 +34,7 @@ def test_a_night_whose_tasks_never_end_leaves_later_nights_their_share(
 ) -> None:
     world = World(seed=1)
     monkeypatch.setattr(time, "time", lambda: world.now_s)
-    monkeypatch.setattr("winnow.farm.nights.shift_length_s", lambda *_: 1000.0)
+    monkeypatch.setattr("winnow.farm.nights.leading.shift_length_s", lambda *_: 1000.0)
     world.campaign_s = 1000.0
 
     async def story() -> None:

@@ -15,13 +15,13 @@ from tests.farm.simulation.test_leases import _note_tasks, _start
 from tests.farm.simulation.world import World
 from tests.farm.storage.access.memory import MemoryLedger
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.dispatch.dispatcher import Dispatcher
 from winnow.farm.frontend.api.reading import view_of
-from winnow.farm.frontend.api.shapes import NightRequest
-from winnow.farm.jobs import CampaignPlan
-from winnow.farm.machines.pools import voice_of
+from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import Fuzz
-from winnow.farm.teams import Commission
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.model.pools import voice_of
+from winnow.farm.model.teams import Commission
 from winnow.minimize.search import Search, SearchPlan
 
 ENDLESS_INPUTS = 4

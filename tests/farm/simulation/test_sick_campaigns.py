@@ -10,11 +10,11 @@ from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.simulation.world import World
 from winnow.farm.config import JobLimits
-from winnow.farm.coordinator import assignments
-from winnow.farm.coordinator.job_runs import campaign_run
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.dispatch import assignments
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.job_runs import campaign_run
 from winnow.farm.messages import Audit, Failed, Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.model.jobs import CampaignPlan, Job
 from winnow.farm.worker.node import Permit, Worker
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
 
@@ -191,7 +191,7 @@ def test_other_jobs_avoid_a_worker_that_hangs_but_not_one_whose_job_hung(
 ) -> None:
     deadline = property(lambda assignment: assignment.began_s + 160)
     monkeypatch.setattr(assignments.Assignment, "deadline_s", deadline)
-    monkeypatch.setattr("winnow.farm.coordinator.health.workers._HANG_IN_DOUBT_S", 10)
+    monkeypatch.setattr("winnow.farm.scheduling.health.workers._HANG_IN_DOUBT_S", 10)
     world, honest, machines = World(seed=1), StandinPerformer.perform, list[object]()
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:

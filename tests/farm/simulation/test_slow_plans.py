@@ -9,8 +9,8 @@ import pytest
 from tests.farm.simulation.schedule import run_schedule
 from tests.farm.simulation.test_crowding import submit
 from tests.farm.simulation.world import Node, World
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.coordinator.plan_throttle import PLANS_AT_ONCE, Planning, PlanningThreads
+from winnow.farm.dispatch.plan_throttle import PLANS_AT_ONCE, Planning, PlanningThreads
+from winnow.farm.job_runs.minimize_run import MinimizeRun
 
 
 def test_the_event_loop_does_not_wait_for_a_slow_plan_and_is_told_when_it_is_ready() -> None:

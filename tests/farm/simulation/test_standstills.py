@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from bench.farm.standin import TARGET, TOPOLOGY, StandinPerformer
 from tests.farm.simulation.test_crowding import CAUSE, starve, submit
 from tests.farm.simulation.world import World
-from winnow.farm.coordinator.health.stragglers import Stragglers
 from winnow.farm.frontend.api.reading import view_of
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Place, Replay, Replayed, Task
+from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.scheduling.health.stragglers import Stragglers
 from winnow.farm.worker.node import LONGEST_GIVING_WAY_S, Permit
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome

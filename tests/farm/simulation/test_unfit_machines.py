@@ -11,10 +11,10 @@ from tests.farm.simulation.test_one_machine import EVIL
 from tests.farm.simulation.test_replays import TRACE
 from tests.farm.simulation.test_standstills import _fuzz
 from tests.farm.simulation.world import World
-from winnow.farm.jobs import Job
-from winnow.farm.machines.pools import name_in_pool
+from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.messages import Failed, Fuzzed, Outcome, Replay, Replayed, Task
-from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.model.jobs import Job
+from winnow.farm.model.pools import name_in_pool
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
 from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome

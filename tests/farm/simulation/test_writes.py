@@ -7,9 +7,9 @@ import pytest
 from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator.health.job import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
 from winnow.farm.records import history
+from winnow.farm.scheduling.health.job import STRIKES_TO_FAIL
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search, SearchPlan
 from winnow.replay.attempt import Subsequence

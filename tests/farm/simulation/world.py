@@ -14,10 +14,10 @@ from bench.farm.standin import Planted, StandinPerformer
 from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
 from tests.farm.storage.access.memory import Contents, Faults, MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job
 from winnow.farm.messages import Replay, worker_name
+from winnow.farm.model.jobs import Job
+from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.storage.access.interface import Bus, UnavailableError
-from winnow.farm.tasks import start_watched
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.reach import WatchedBlobs
 from winnow.minimize.search import Limits

@@ -8,13 +8,13 @@ import pytest
 
 from tests.cli.farm.test_night import farm, hook  # noqa: F401 (fixtures)
 from tests.cli.test_commands import as_json
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import served
 from tests.farm.storage.access.memory import Contents, MemoryStorage
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, serving
-from tests.farm.triage.failures import failure, save
 from tests.fixes.toy_builds import crash_trace, toy_build
+from winnow.farm.bugs.records import BugEdit
 from winnow.farm.client import Client
-from winnow.farm.triage.records import BugEdit
 
 
 @pytest.mark.usefixtures("farm")

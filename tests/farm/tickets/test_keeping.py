@@ -11,9 +11,9 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, StandIn, serving
+from winnow.farm.bugs.records import Bug, BugEdit, FixCheck
 from winnow.farm.tickets.github import GitHub, GitHubError, RateLimitError
 from winnow.farm.tickets.keeping import TicketKeeper
-from winnow.farm.triage.records import Bug, BugEdit, FixCheck
 from winnow.trace.targets.build import Build
 
 

@@ -10,8 +10,8 @@ import pytest
 
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.worker.test_performer import _performer, _permit
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.child_handle import ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, Greet, Load, RunAttempt

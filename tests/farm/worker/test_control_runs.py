@@ -13,9 +13,9 @@ from tests.farm.worker.scripted_runs import KINDS, NEW, OLD, fuzz_each, script_r
 from tests.farm.worker.test_performer import _performer, _permit
 from tests.night.toys import toy_target
 from winnow.farm.config import JobLimits
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Replay, Replayed, Task
-from winnow.farm.tasks import stop
+from winnow.farm.model.jobs import Campaign, CampaignPlan
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.worker.child_requests import Greet
 from winnow.farm.worker.children import Children
 from winnow.farm.worker.installer import Installer

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Fuzz, Outcome, Task
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.worker.cores import Cores, share_of
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter

@@ -5,8 +5,8 @@ import pytest
 
 from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.worker.disk import BlobCache, clear_scratch, gather_folders_of_cores
 from winnow.farm.worker.outbox import Outbox
 

@@ -13,14 +13,14 @@ import pytest
 from tests.fixes import scripted
 from tests.minimize.toy import make_target
 from tests.night.hanging import never_restarted
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.worker import child, child_requests
 from winnow.farm.worker.child_handle import CHILD, ChildFailedError, ChildHandle
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.processes.idleness import are_stopped
+from winnow.testbed.health.spinning import SpinWatch
 from winnow.testbed.run import Run
-from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.settling.strain import Strain
+from winnow.testbed.system.idleness import are_stopped
 from winnow.trace.file import read_trace
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target_file import load_target

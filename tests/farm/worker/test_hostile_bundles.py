@@ -14,7 +14,7 @@ from bench.farm.rig import Rig, local_farm, memory_mib, wait_until
 from winnow.builds import bundles
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import CampaignRequest
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.target import Bundle, Target
 from winnow.trace.topologies.topology_file import load_topology

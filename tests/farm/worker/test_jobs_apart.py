@@ -17,8 +17,8 @@ from tests.docs.guides import ROOT
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.builds import bundles
 from winnow.builds.store import INSTALLS_VARIABLE, installs_folder, locks_folder
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter

@@ -16,7 +16,7 @@ from bench.farm.rig import wait_until
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.worker.__main__ import serve
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.reaper import descendants
 from winnow.trace.errors import BadInputError
 
 

@@ -17,8 +17,8 @@ from chaos.aimed.greedy import APPETITES, NESTING, STAY_AWAKE, STEALTHY_APPETITE
 from chaos.lab import LIMITS
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.farm.config import JobLimits
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Outcome, Task
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.worker import child_handle
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, NextRun, RunFuzzer

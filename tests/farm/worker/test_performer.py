@@ -17,7 +17,6 @@ from winnow.builds import bundles
 from winnow.builds.store import INSTALLS_VARIABLE
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis, first_guess_in
-from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -31,6 +30,7 @@ from winnow.farm.messages import (
     Surveyed,
     Task,
 )
+from winnow.farm.model.jobs import Campaign, CampaignPlan, Receipt
 from winnow.farm.storage.access.interface import Blobs
 from winnow.farm.worker import child
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.night.hanging import STARVES_ITSELF, never_restarted
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.worker import child, child_requests
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.topologies.topology_file import load_topology

@@ -12,7 +12,7 @@ import pytest
 
 import winnow
 from winnow.farm.config import WorkerConfig
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 from winnow.farm.worker.sandbox import TIGHT, Sandbox, choose_sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
 

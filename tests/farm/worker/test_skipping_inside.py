@@ -8,7 +8,7 @@ from winnow.farm.worker.sandbox import TIGHT, Sandbox
 
 SLEEP = """
 import os, pathlib
-from winnow.testbed.channels.poller import Poller
+from winnow.testbed.system.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.process import Process
 poller = Poller()

@@ -8,7 +8,7 @@ import pytest
 
 from winnow.farm.worker import child_requests, spare
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.reaper import descendants
 
 
 async def _prepared(folder: Path) -> tuple[spare.Spare, int]:

@@ -8,8 +8,8 @@ import pytest
 
 from tests.farm.simulation.clock import SimulatedLoop
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.storage.blobs.hedging import first_answers
 from winnow.farm.storage.blobs.remote import RemoteStore
 from winnow.farm.worker.outbox import Outbox

@@ -14,11 +14,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
-from winnow.testbed.channels.poller import Poller, Wire
 from winnow.testbed.channels.proxy import Proxy
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.isolation.namespaces import ForkedReaper
 from winnow.testbed.options import Options
+from winnow.testbed.system.namespaces import ForkedReaper
+from winnow.testbed.system.poller import Poller, Wire
 from winnow.trace.events import StateChange
 from winnow.trace.file import read_trace
 from winnow.trace.targets.declarations import DeclaredInvariant

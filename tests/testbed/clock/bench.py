@@ -4,9 +4,9 @@ import os
 import sys
 from pathlib import Path
 
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.poller import Poller
 
 
 class Bench:

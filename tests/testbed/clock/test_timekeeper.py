@@ -15,7 +15,7 @@ import pytest
 from tests.testbed.clock.bench import Bench
 from winnow.testbed.clock import skipping
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.processes.idleness import are_stopped
+from winnow.testbed.system.idleness import are_stopped
 
 WAITS = Path(__file__).with_name("waits.py")
 WAYS_TO_WAIT = re.findall(r"^def ([a-z]\w+)\(\)", WAITS.read_text(), re.MULTILINE)

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import output
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.poller import Poller
 
 # Each prints whether stdout is a terminal, then a line to stderr, and is killed.
 IN_C = r"""

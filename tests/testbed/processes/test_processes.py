@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.testbed.toys import run, toy
-from winnow.testbed.channels.ports import Ports
+from winnow.testbed.system.ports import Ports
 
 _ROOT = Path(__file__).parents[3]
 _ENDLESS_RUN = """

@@ -1,4 +1,4 @@
-from winnow.testbed.settling.quiet import PATIENT_S, Quiet
+from winnow.testbed.wire.quiet import PATIENT_S, Quiet
 
 
 def _burst(quiet: Quiet, pause_s: float) -> None:

@@ -1,4 +1,4 @@
-from winnow.testbed.settling.spinning import SpinWatch
+from winnow.testbed.health.spinning import SpinWatch
 
 
 def test_a_busy_spell_counts_against_a_replica_only_while_it_lasts() -> None:

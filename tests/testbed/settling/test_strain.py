@@ -8,10 +8,10 @@ import pytest
 
 from tests.testbed.toys import RING, toy
 from winnow.cli.local.summary import verdict_lines
-from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.system.poller import Stalls
 from winnow.trace.file import read_trace
 from winnow.trace.outcome import Reason, Trouble
 from winnow.trace.scenarios.lines import Line

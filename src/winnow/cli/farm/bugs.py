@@ -9,7 +9,7 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import KeyOption, connect
 from winnow.cli.farm.jobs import LISTED
 from winnow.cli.output import example, finish
-from winnow.farm.triage.records import Bug, BugDetail, BugEdit, BugFilter, BugState
+from winnow.farm.bugs.records import Bug, BugDetail, BugEdit, BugFilter, BugState
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 

@@ -20,8 +20,8 @@ from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
+    from winnow.farm.bugs.records import Bug
     from winnow.farm.client import Client
-    from winnow.farm.triage.records import Bug
     from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()
@@ -253,10 +253,10 @@ def _tell_the_farm(
     It fails with a read-only token, for example. A fix is recorded only once the bug's other
     failures have been replayed. Returns the finding, which those replays may have overturned.
     """
+    from winnow.farm.bugs.records import FixCheck
     from winnow.farm.client import FarmError
     from winnow.farm.rechecks.bug_traces import failing_jobs
     from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
-    from winnow.farm.triage.records import FixCheck
 
     build, verdict, reason = build_of(target), finding.verdict, finding.reason
     has_workers = None  # until the farm has answered
@@ -325,7 +325,7 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list
 
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
-    """Why a clean check has not closed a bug, by the rules in `farm/triage/states.py`."""
+    """Why a clean check has not closed a bug, by the rules in `farm/bugs/states.py`."""
     if bug.check and bug.check.verdict == "inconclusive":
         return bug.check.reason
     if bug.fixed_build and bug.fixed_build.digest == checked.digest:

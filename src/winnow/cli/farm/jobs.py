@@ -15,7 +15,7 @@ from winnow.cli import options
 from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, PriorityOption, connect, patiently
 from winnow.cli.output import example, finish, note
 from winnow.cli.trace_argument import is_an_id
-from winnow.farm.jobs import OPEN_STATES, Job, State
+from winnow.farm.model.jobs import OPEN_STATES, Job, State
 from winnow.trace.saving import save
 from winnow.trace.words import counted
 
@@ -89,7 +89,7 @@ def campaign(
     Each run is a job. The trace of a run that fails is saved, and is minimized by a job of its own.
     """
     from winnow.farm.client import RefusedError, UnknownError
-    from winnow.farm.frontend.api.shapes import CampaignRequest
+    from winnow.farm.intake.shapes import CampaignRequest
     from winnow.trace.topologies.topology_file import load_topology
 
     if seed is None:

@@ -20,15 +20,15 @@ from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
-from winnow.farm.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
-from winnow.farm.triage.records import Bug
+from winnow.farm.bugs.records import Bug
+from winnow.farm.model.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
-    from winnow.farm.frontend.api.shapes import NightReport
+    from winnow.farm.intake.shapes import NightReport
     from winnow.farm.rechecks.known_bugs import Origin, Recheck
 
 app = typer.Typer()
@@ -86,7 +86,7 @@ def night(
     not be finished, or if a known bug could not be judged.
     """
     from winnow.farm.client import FarmError
-    from winnow.farm.frontend.api.shapes import NightRequest
+    from winnow.farm.intake.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
     from winnow.farm.records.encodings import lasting_id_of
     from winnow.night.topologies import with_smaller
@@ -227,7 +227,7 @@ def _page_of(bug: Bug) -> str:
 def _describe(
     report: "NightReport", verdict: JobVerdict, rechecks: list["Recheck"], origins: list["Origin"]
 ) -> str:
-    from winnow.farm.night_complaints import remarks_on
+    from winnow.farm.nights.complaints import remarks_on
 
     page = f"What it covered: {_address()}/jobs/{report.job.job}"
     lines = [verdict.headline, *remarks_on(report), page]

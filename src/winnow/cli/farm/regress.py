@@ -23,8 +23,8 @@ from winnow.trace.targets.target import Judging, Target
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
+    from winnow.farm.bugs.records import Bug
     from winnow.farm.client import Client
-    from winnow.farm.triage.records import Bug
     from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
 app = typer.Typer()

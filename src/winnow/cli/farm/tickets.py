@@ -8,7 +8,7 @@ import typer
 
 from winnow.cli.connection import connect
 from winnow.cli.output import CommandError, Status, example, finish
-from winnow.farm.triage.records import Bug
+from winnow.farm.bugs.records import Bug
 from winnow.trace.errors import BadInputError
 
 app = typer.Typer()

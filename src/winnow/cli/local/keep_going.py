@@ -18,11 +18,11 @@ from msgspec.structs import replace
 
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
-from winnow.farm.frontend.api.shapes import LONGEST_NIGHT_S, NightRequest
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.messages import complaint_in
-from winnow.farm.night_complaints import remarks_on
-from winnow.farm.night_verdict import judge_night
+from winnow.farm.model.jobs import Job
+from winnow.farm.nights.complaints import remarks_on
+from winnow.farm.nights.verdict import judge_night
 from winnow.farm.operate.one_process import OneProcessNight
 from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller

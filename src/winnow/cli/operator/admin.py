@@ -9,7 +9,7 @@ import typer
 
 from winnow.cli.connection import connect
 from winnow.cli.output import Status, example, finish, note
-from winnow.farm.machines.pools import voice_of
+from winnow.farm.model.pools import voice_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 

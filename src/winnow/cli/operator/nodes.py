@@ -40,7 +40,7 @@ def store(config: ConfigOption, name: NameOption, folder: FolderOption) -> None:
 def coordinator(config: ConfigOption, name: NameOption, folder: FolderOption) -> None:
     """Run one coordinator, which gives workers their tasks, until it is stopped."""
     from winnow.farm.coordinator.__main__ import serve
-    from winnow.farm.service import run_node
+    from winnow.farm.runtime.service import run_node
 
     run_node(serve, config, name, folder)
 
@@ -88,7 +88,7 @@ def worker(
 
     A worker runs the code of whoever submits a trace or a controller to fuzz.
     """
-    from winnow.farm.service import run_node
+    from winnow.farm.runtime.service import run_node
 
     if each_core:
         from winnow.farm.worker.each_core import serve
@@ -112,7 +112,7 @@ def worker(
 
 def _ask_to_join(token: str, host: str, is_ephemeral: bool, earlier_key: str) -> "Access":
     from winnow.farm.client import Client
-    from winnow.farm.machines.pools import JoinRequest
+    from winnow.farm.model.pools import JoinRequest
 
     if not (token and token.isascii() and token.isprintable()):
         raise BadInputError(

@@ -13,19 +13,19 @@ from pathlib import Path
 
 import uvicorn
 
-from winnow.farm import service
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
+from winnow.farm.runtime import service
+from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
-from winnow.farm.tasks import keep_running
-from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 

@@ -21,32 +21,32 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import messages
-from winnow.farm.coordinator.admission import (
+from winnow.farm.bugs.service import Triage
+from winnow.farm.coordinator.finding_queue import FindingQueue
+from winnow.farm.coordinator.tenure import RETRY_S, Tenure
+from winnow.farm.dispatch.dispatcher import Dispatcher
+from winnow.farm.dispatch.plan_throttle import PlanningThreads
+from winnow.farm.dispatch.worker_time import WorkerTime
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.intake.pack_intake import PackIntake
+from winnow.farm.intake.packs import Packs
+from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
+from winnow.farm.model.jobs import Job, Lane, Receipt
+from winnow.farm.nights.duties import NightDuties
+from winnow.farm.nights.leading import Nights
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.roster import Roster
+from winnow.farm.runtime.tasks import never_ending
+from winnow.farm.scheduling.admission import (
     TAKE_OVER_S,
     Peers,
     admit,
     admit_duplicates,
     home_of,
 )
-from winnow.farm.coordinator.backlog import Backlog, line_of
-from winnow.farm.coordinator.claims import Bulletin
-from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.finding_queue import FindingQueue
-from winnow.farm.coordinator.night_duties import NightDuties
-from winnow.farm.coordinator.plan_throttle import PlanningThreads
-from winnow.farm.coordinator.tenure import RETRY_S, Tenure
-from winnow.farm.coordinator.worker_time import WorkerTime
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import Job, Lane, Receipt
-from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
-from winnow.farm.nights import Nights
-from winnow.farm.packs.intake import PackIntake
-from winnow.farm.packs.service import Packs
-from winnow.farm.records.catalog import Catalog
-from winnow.farm.records.roster import Roster
+from winnow.farm.scheduling.backlog import Backlog, line_of
+from winnow.farm.scheduling.claims import Bulletin
 from winnow.farm.storage.access.interface import EMPTY, NoSuchBlobError, Storage, StoreError
-from winnow.farm.tasks import never_ending
-from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 

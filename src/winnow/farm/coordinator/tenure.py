@@ -23,20 +23,21 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from winnow.farm.coordinator.admission import is_first_of_group
-from winnow.farm.coordinator.assignments import A_PLAN
-from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
-from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun, LoggedRun
-from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
-from winnow.farm.coordinator.job_runs.guess_run import GuessRun
-from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
-from winnow.farm.coordinator.job_runs.sorting_run import SortingRun
-from winnow.farm.jobs import OPEN_STATES, WAITS_FOR, Job, Lane
+from winnow.farm.bugs.second_search import second_search_of
+from winnow.farm.dispatch.assignments import A_PLAN
+from winnow.farm.dispatch.dispatcher import Dispatcher
+from winnow.farm.job_runs.base import JobProgress, JobRun, LoggedRun
+from winnow.farm.job_runs.campaign_run import CampaignRun
+from winnow.farm.job_runs.guess_run import GuessRun
+from winnow.farm.job_runs.minimize_run import MinimizeRun
+from winnow.farm.job_runs.replay_run import ReplayRun
+from winnow.farm.job_runs.sorting_run import SortingRun
 from winnow.farm.messages import PERMIT_S, in_batches
+from winnow.farm.model.jobs import OPEN_STATES, WAITS_FOR, Job, Lane
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.scheduling.admission import is_first_of_group
+from winnow.farm.scheduling.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.storage.access.interface import (
     EMPTY,
     MAX_APPEND_BYTES,
@@ -45,7 +46,6 @@ from winnow.farm.storage.access.interface import (
     StoreError,
 )
 from winnow.farm.storage.access.lease import Lease
-from winnow.farm.triage.second_search import second_search_of
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 

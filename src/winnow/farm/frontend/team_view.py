@@ -7,14 +7,14 @@ The farm's operators can find every team's jobs, files and bugs.
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
-from winnow.farm import ids
+from winnow.farm.bugs.service import Triage
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import OPEN_STATES, REPLAYS, Job, NotFoundError
+from winnow.farm.model import ids
+from winnow.farm.model.jobs import OPEN_STATES, REPLAYS, Job, NotFoundError
+from winnow.farm.model.teams import DEFAULT_TEAM
 from winnow.farm.records.job_archives import archived_jobs
+from winnow.farm.records.run_tally import RunTally, tally_since
 from winnow.farm.records.tokens import TokenBook, TokenHolder
-from winnow.farm.run_tally import RunTally, tally_since
-from winnow.farm.teams import DEFAULT_TEAM
-from winnow.farm.triage.service import Triage
 
 
 @dataclass(frozen=True)

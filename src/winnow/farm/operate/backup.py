@@ -36,7 +36,7 @@ from winnow.farm.operate import revocations
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive, blobs_in_log
 from winnow.farm.records import roster
 from winnow.farm.records.tokens import TokenBook
-from winnow.farm.service import sync_folder
+from winnow.farm.runtime.service import sync_folder
 from winnow.farm.storage.access import restores
 from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply, as_in_use
 from winnow.farm.storage.access.client import connect

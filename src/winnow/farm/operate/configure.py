@@ -11,10 +11,10 @@ from msgspec import Struct, structs
 
 from winnow.farm import config
 from winnow.farm.config import Access, Identity, Right
-from winnow.farm.machines import keys
 from winnow.farm.operate import certificates, store_list
 from winnow.farm.operate.certificates import Authority
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
+from winnow.farm.storage.machines import keys
 from winnow.trace.errors import BadInputError
 
 LOOPBACK = "127.0.0.1"

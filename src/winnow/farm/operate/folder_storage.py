@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.farm.service import sync_folder, write_private
+from winnow.farm.runtime.service import sync_folder, write_private
 from winnow.farm.storage.access.interface import (
     EMPTY,
     Append,

@@ -23,9 +23,10 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.config import BucketConfig
-from winnow.farm.operate import configure, ports
+from winnow.farm.operate import configure
 from winnow.farm.operate.configure import Farm
-from winnow.farm.service import write_private
+from winnow.farm.runtime import ports
+from winnow.farm.runtime.service import write_private
 from winnow.farm.worker.sandbox import sandbox_for
 from winnow.trace.errors import BadInputError
 

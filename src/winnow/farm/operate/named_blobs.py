@@ -15,7 +15,7 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from winnow.farm.jobs import OPEN_STATES
+from winnow.farm.model.jobs import OPEN_STATES
 from winnow.farm.records import job_archives, night_log
 from winnow.farm.records.catalog import ARCHIVED
 from winnow.farm.storage.access.calls import Write

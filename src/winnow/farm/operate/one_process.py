@@ -28,13 +28,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import Bug
 from winnow.farm.config import JobLimits
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api.shapes import NightReport, NightRequest
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import NightReport, NightRequest
+from winnow.farm.model.jobs import Job
 from winnow.farm.operate.folder_storage import FolderStorage
 from winnow.farm.storage.access.interface import StoreError
-from winnow.farm.triage.records import Bug
 from winnow.farm.worker.__main__ import work
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits

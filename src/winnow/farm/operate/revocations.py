@@ -15,13 +15,13 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.config import Access
-from winnow.farm.machines.keys import REVOKED_LOG
 from winnow.farm.records import tokens
 from winnow.farm.storage.access.calls import Caller, Read, Write
 from winnow.farm.storage.access.interface import EMPTY, StoreError, UnavailableError
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
 from winnow.farm.storage.ledger.quorum import most_advanced
+from winnow.farm.storage.machines.keys import REVOKED_LOG
 from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)

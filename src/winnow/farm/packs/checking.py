@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from winnow.diagnosis.record import Diagnosis
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.packs.file import looks_of, traces_in
 from winnow.minimize.certificate import CERTIFICATE
 from winnow.replay.plan import PLAN

@@ -18,7 +18,7 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.packs.file import Looks
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.shared_read import SharedRead

@@ -15,8 +15,8 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
 from winnow.diagnosis.record import Diagnosis, digest, first_guess_in
-from winnow.farm.jobs import doubt_about, group_of, group_within
 from winnow.farm.messages import BlobId
+from winnow.farm.model.jobs import doubt_about, group_of, group_within
 from winnow.farm.records.readable import UNREADABLE
 from winnow.farm.storage.access.interface import Blobs
 from winnow.trace.errors import BadInputError

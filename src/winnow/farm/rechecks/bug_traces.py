@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
+from winnow.farm.bugs.records import Bug, Failure
 from winnow.farm.client import Client
-from winnow.farm.triage.records import Bug, Failure
 from winnow.fixes.comparable import misfit
 from winnow.fixes.replaying import FailingTrace
 from winnow.fixes.reports import FixReport, Source

@@ -12,10 +12,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.client import Client, FarmError, TokenError
-from winnow.farm.jobs import Job
-from winnow.farm.machines.pools import voice_of
-from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.farm.model.jobs import Job
+from winnow.farm.model.pools import voice_of
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import under_each_judge, worst_of

@@ -23,8 +23,10 @@ from typing import Literal, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import Bug, BugDetail, FixCheck, StoredBuild
 from winnow.farm.client import Client, FarmError, TokenError
-from winnow.farm.jobs import Job, night_id_for
+from winnow.farm.model.jobs import Job, night_id_for
+from winnow.farm.model.teams import within
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import (
@@ -35,8 +37,6 @@ from winnow.farm.rechecks.leftovers import (
 )
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
 from winnow.farm.rechecks.other_projects import may_have, report_if_shown
-from winnow.farm.teams import within
-from winnow.farm.triage.records import Bug, BugDetail, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import as_judged_in, check_build

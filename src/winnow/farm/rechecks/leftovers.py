@@ -23,9 +23,7 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from winnow.farm.client import Client
-from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import (
+from winnow.farm.bugs.records import (
     MAX_SPLIT_JOBS,
     Bug,
     BugEdit,
@@ -34,7 +32,9 @@ from winnow.farm.triage.records import (
     FixVerdict,
     UnsortedDuplicate,
 )
-from winnow.farm.triage.splits import TRACE_DIGITS
+from winnow.farm.bugs.splits import TRACE_DIGITS
+from winnow.farm.client import Client
+from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.fixes.reports import FixReport
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id

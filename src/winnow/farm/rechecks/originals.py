@@ -12,8 +12,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import Bug
 from winnow.farm.client import Client
-from winnow.farm.triage.records import Bug
 from winnow.fixes.clearing import as_judged_in
 from winnow.fixes.counts import count
 from winnow.fixes.evidence import is_doubted_hit

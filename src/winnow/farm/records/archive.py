@@ -16,7 +16,7 @@ import logging
 import msgspec
 import zstandard
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records import history
 from winnow.farm.records.readable import UNREADABLE, salvage_job
 from winnow.farm.storage.access.interface import EMPTY, ConflictError, Storage

@@ -17,8 +17,8 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm import ids
-from winnow.farm.jobs import NIGHTS, Job, finding_id_for
+from winnow.farm.model import ids
+from winnow.farm.model.jobs import NIGHTS, Job, finding_id_for
 from winnow.farm.records.changes import note_a_write
 from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job

@@ -15,7 +15,7 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.catalog import ARCHIVED, PAGE, JobRow
 from winnow.farm.records.readable import UNREADABLE
 from winnow.farm.storage.access.interface import (

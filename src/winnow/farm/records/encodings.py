@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.storage.access.interface import Blobs, DamagedError, NoSuchBlobError
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.target import DEFAULT_INVARIANTS, Target

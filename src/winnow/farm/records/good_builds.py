@@ -1,6 +1,6 @@
 """Remembers builds that are known to start, for workers' control runs (worker/control.py)."""
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 
 
 class GoodBuilds:

@@ -11,8 +11,8 @@ from collections.abc import AsyncIterator, Callable, Sequence
 import msgspec
 import zstandard
 
-from winnow.farm import ids
-from winnow.farm.jobs import Job
+from winnow.farm.model import ids
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.catalog import ARCHIVED, PAGE, Catalog
 from winnow.farm.storage.access.interface import EMPTY, Storage
 

@@ -21,8 +21,8 @@ import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.jobs import Job, LeaseAccount, LostRun
 from winnow.farm.messages import in_batches
+from winnow.farm.model.jobs import Job, LeaseAccount, LostRun
 from winnow.farm.records.digest_set import DigestSet
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import (

@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.trace.errors import BadInputError
 

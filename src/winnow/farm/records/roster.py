@@ -17,8 +17,21 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from winnow.farm.jobs import NotFoundError
-from winnow.farm.machines.keys import (
+from winnow.farm.messages import WORKER_PROTOCOL, worker_name
+from winnow.farm.model.jobs import NotFoundError
+from winnow.farm.model.pools import (
+    in_any_pool,
+    is_ephemeral,
+    joining_of,
+    pool_of_token,
+    revocable_name_of,
+    voice_of,
+)
+from winnow.farm.records.catalog import append_settled
+from winnow.farm.records.shared_read import SharedRead
+from winnow.farm.records.tokens import TokenBook
+from winnow.farm.storage.access.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
+from winnow.farm.storage.machines.keys import (
     IDENTITY,
     LONGEST_STEM,
     REVOKED_LOG,
@@ -28,19 +41,6 @@ from winnow.farm.machines.keys import (
     restore_entry,
     stem_of,
 )
-from winnow.farm.machines.pools import (
-    in_any_pool,
-    is_ephemeral,
-    joining_of,
-    pool_of_token,
-    revocable_name_of,
-    voice_of,
-)
-from winnow.farm.messages import WORKER_PROTOCOL, worker_name
-from winnow.farm.records.catalog import append_settled
-from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.records.tokens import TokenBook
-from winnow.farm.storage.access.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
 
 LOG = "roster"

@@ -19,12 +19,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.config import Token, TokenRight
-from winnow.farm.jobs import NotFoundError
+from winnow.farm.model.jobs import NotFoundError
+from winnow.farm.model.teams import DEFAULT_TEAM, DEFAULT_WEIGHT
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.readable import encode_readable
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger, StoreError
-from winnow.farm.teams import DEFAULT_TEAM, DEFAULT_WEIGHT
 from winnow.trace.errors import BadInputError
 
 LOG = "tokens"

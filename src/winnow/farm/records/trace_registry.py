@@ -23,6 +23,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec import Struct
 
+from winnow.farm.model.teams import DEFAULT_TEAM
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.storage.access.interface import (
     EMPTY,
@@ -32,7 +33,6 @@ from winnow.farm.storage.access.interface import (
     UnavailableError,
 )
 from winnow.farm.storage.access.restores import GENERATIONS_OF_A_BASE
-from winnow.farm.teams import DEFAULT_TEAM
 
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.

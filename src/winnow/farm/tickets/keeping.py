@@ -18,8 +18,8 @@ from math import inf
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
+from winnow.farm.bugs.records import Bug, BugEdit
 from winnow.farm.tickets.github import LABEL, EditedError, GitHub, GitHubError, Issue, MissingError
-from winnow.farm.triage.records import Bug, BugEdit
 from winnow.trace.words import counted
 
 # The first marker also holds the owner on whom the farm and GitHub last agreed. That is how Winnow

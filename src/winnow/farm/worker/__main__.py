@@ -12,14 +12,14 @@ from dataclasses import replace
 from pathlib import Path
 
 from winnow import __version__
-from winnow.farm import service
 from winnow.farm.config import WorkerConfig
-from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import WORKER_PROTOCOL, new_session, worker_session
 from winnow.farm.records.roster import Presence, keep_present
+from winnow.farm.runtime import service
+from winnow.farm.runtime.tasks import keep_running, start_watched, stop
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import Storage
-from winnow.farm.tasks import keep_running, start_watched, stop
+from winnow.farm.storage.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.disk import clear_scratch, gather_folders_of_cores, watch_disk
 from winnow.farm.worker.installer import Installer

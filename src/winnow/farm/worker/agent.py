@@ -20,10 +20,10 @@ from functools import cache
 import msgspec
 
 from winnow.farm import messages
-from winnow.farm.machines.pools import is_ephemeral
 from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, Taken, ToAgent
+from winnow.farm.model.pools import is_ephemeral
+from winnow.farm.runtime.tasks import start_watched, stop
 from winnow.farm.storage.access.interface import Bus
-from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.node import Performer, Worker
 from winnow.farm.worker.reach import Reach
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis
-from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Audit, CleanRun
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.minimize.certificate import (
     CERTIFICATE,
     Verified,

@@ -16,14 +16,14 @@ from pathlib import Path
 import msgspec
 
 from winnow.builds.store import locks_folder
-from winnow.farm.tasks import start_watched
+from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.limits import exceeded_limit, holds_more_than, is_littered
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
-from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.memory import MemoryWatch
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.idleness import are_stopped
+from winnow.testbed.system.reaper import descendants
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.removal import remove_folder
 

@@ -12,8 +12,8 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Audit
+from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.night.counts import ShiftCounts

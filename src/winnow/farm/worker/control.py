@@ -21,7 +21,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.worker import responder
 from winnow.farm.worker.child_handle import ChildFailedError

@@ -14,8 +14,8 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from winnow.farm.tasks import start_watched
-from winnow.testbed.processes.reaper import descendants
+from winnow.farm.runtime.tasks import start_watched
+from winnow.testbed.system.reaper import descendants
 
 LOOK_EVERY_S = 0.25
 # A core is lent only after this long without a task, since on a busy farm the next one comes at

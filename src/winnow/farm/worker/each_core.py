@@ -10,10 +10,10 @@ import sys
 from functools import partial
 from pathlib import Path
 
-from winnow.farm import service
-from winnow.farm.machines.keys import load_worker_config, machine_named_in
-from winnow.farm.machines.pools import is_ephemeral
+from winnow.farm.model.pools import is_ephemeral
+from winnow.farm.runtime import service
 from winnow.farm.storage.ledger.watchdog import child
+from winnow.farm.storage.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.worker.agent import EPHEMERAL_STAYS_FOR_S
 from winnow.trace.errors import BadInputError
 

@@ -14,10 +14,10 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.jobs import CampaignPlan, doubt_about
 from winnow.farm.messages import Failed, Fuzz, Fuzzed, Task, shortened
+from winnow.farm.model.jobs import CampaignPlan, doubt_about
+from winnow.farm.runtime.vetting import vet
 from winnow.farm.storage.access.interface import StoreError
-from winnow.farm.vetting import vet
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.child_requests import (
     ChildAnswer,

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.config import Access, WorkerConfig, WorkerSettings, load_config
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 from winnow.trace.removal import remove_folder
 
 CONFIG_FILE = "joined.json"

@@ -16,7 +16,7 @@ from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
 from winnow.farm.config import JobLimits
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.reaper import descendants
 
 _STAT_BLOCK_BYTES = 512
 _SHARE_FOR_LITTER = 0.1

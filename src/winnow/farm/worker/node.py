@@ -30,8 +30,8 @@ from winnow.farm.messages import (
     Survey,
     Task,
 )
+from winnow.farm.runtime.tasks import start_watched, stop
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, StoreError
-from winnow.farm.tasks import start_watched, stop
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.reach import Reach
 from winnow.replay.attempt import Attempt

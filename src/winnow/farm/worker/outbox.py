@@ -20,10 +20,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.farm.jobs import Receipt
 from winnow.farm.messages import MAX_ENCLOSED_BYTES, Taken
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.packs.file import MOST_TRACES, Looks, looks_of, make_pack, traces_in
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 from winnow.farm.storage.access.interface import Blobs, StoreError
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError

@@ -9,10 +9,10 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from winnow.farm.tasks import start_watched
+from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.worker.child_handle import ChildHandle
-from winnow.testbed.processes.idleness import used_cpu_s
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.idleness import used_cpu_s
+from winnow.testbed.system.reaper import descendants
 from winnow.trace.targets.target import Target
 
 PARKED_FOR_EACH_WORKER = 2

@@ -1,1 +1,1 @@
-"""The sockets of a run: OpenFlow, and the connections between the target's own processes."""
+"""Brings the calls and datagrams between the target's own processes to Winnow's proxy."""

@@ -7,8 +7,8 @@ import socket
 from collections.abc import Iterator
 from contextlib import suppress
 
-from winnow.testbed.isolation.netlink import Address
-from winnow.testbed.isolation.stacks import PrivateStack
+from winnow.testbed.system.netlink import Address
+from winnow.testbed.system.stacks import PrivateStack
 
 _PORT_UNREACHABLE = bytes((3, 3))
 _ICMP_HEADER_BYTES = 8

@@ -10,7 +10,7 @@ from contextlib import suppress
 from threading import Thread
 
 from winnow.testbed.channels.doors import attach_filter
-from winnow.testbed.isolation.stacks import PrivateStack
+from winnow.testbed.system.stacks import PrivateStack
 
 _IPV4, _IPV6, _ANY_ETHERTYPE = 0x0800, 0x86DD, 3
 _OF_PACKET_SOCKETS, _STATISTICS = 263, 6

@@ -4,22 +4,22 @@ import os
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-from winnow.testbed.channels.addresses import Addresses
-from winnow.testbed.channels.ports import Ports
 from winnow.testbed.channels.private_wiring import PrivateWiring
 from winnow.testbed.channels.shared_wiring import SharedWiring
-from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.namespaces import (
+from winnow.testbed.system.addresses import Addresses
+from winnow.testbed.system.namespaces import (
     HOW_TO_ALLOW,
     WINNOWS_OWN,
     Namespaces,
     testbed_failure,
     why_denied,
 )
-from winnow.testbed.isolation.networks import Networks
-from winnow.testbed.isolation.stacks import why_no_stacks
+from winnow.testbed.system.networks import Networks
+from winnow.testbed.system.ports import Ports
+from winnow.testbed.system.stacks import why_no_stacks
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.layout import Layout
 

@@ -19,13 +19,13 @@ from functools import partial
 from typing import NamedTuple
 
 from winnow.protocols.bfd import bfd_label
-from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.channels.dialing import bind_like
 from winnow.testbed.channels.doors import RECEIVE_BUFFER_BYTES
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.netlink import Address
-from winnow.testbed.isolation.stacks import ANY_HOST, Stack, StackSocket
 from winnow.testbed.policy import Channel
+from winnow.testbed.system.addresses import ProcessId
+from winnow.testbed.system.dialing import bind_like
+from winnow.testbed.system.netlink import Address
+from winnow.testbed.system.stacks import ANY_HOST, Stack, StackSocket
+from winnow.testbed.wire.exchange import Exchange
 from winnow.trace.events import MessageRoute
 from winnow.trace.targets.processes import ChannelSpec
 

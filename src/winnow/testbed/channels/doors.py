@@ -16,11 +16,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from winnow.testbed.channels.addresses import Endpoint, ProcessId
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.isolation.netlink import LOOPBACK_INDEX, Address
-from winnow.testbed.isolation.stacks import OWN_MARK, PrivateStack, Stack
+from winnow.testbed.system.addresses import Endpoint, ProcessId
+from winnow.testbed.system.netlink import LOOPBACK_INDEX, Address
+from winnow.testbed.system.poller import Poller
+from winnow.testbed.system.stacks import OWN_MARK, PrivateStack, Stack
 from winnow.trace.outcome import Reason
 
 # A door is shut while the port's process is down. It has no filter while calls may wait for it.

@@ -10,7 +10,7 @@ from collections.abc import Set
 from contextlib import suppress
 
 from winnow.testbed.channels.doors import attach_filter
-from winnow.testbed.isolation.netlink import SOCK_DIAG
+from winnow.testbed.system.netlink import SOCK_DIAG
 
 _OF_TCP_BY_IPV4_AND_IPV6 = 0b0101
 _DELAY_MS = 20  # a thread of the kernel's makes the announcement, a little later

@@ -1,7 +1,7 @@
 """Joins the private networks of a run: in each, Winnow listens for the ports of all the others.
 
 Say that each of two replicas has a `store` on a port that Winnow chose, and `bgp` on the fixed port
-179. The controller of replica 0 then finds these doors (see doors.py and isolation/networks.py):
+179. The controller of replica 0 then finds these doors (see doors.py and system/networks.py):
 
     inside     *:21000   *:21001      the stores of replicas 0 and 1
                *:179                  bgp of its own machine
@@ -23,20 +23,20 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
-from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.bounces import Bounces
 from winnow.testbed.channels.datagrams import Datagrams, PathToPort
-from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Bell, Door, DoorState, Ring
-from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, LOOPBACK, ephemeral_ports
 from winnow.testbed.channels.uncarried import UncarriedTraffic
-from winnow.testbed.channels.wiring import Incoming, ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.namespaces import Entrance
-from winnow.testbed.isolation.netlink import Address
-from winnow.testbed.isolation.networks import Networks, ProcessNetwork
-from winnow.testbed.isolation.stacks import ANY_HOST, MACHINES_STACK, Stack
+from winnow.testbed.system.addresses import COMMANDS, Addresses, Endpoint, ProcessId
+from winnow.testbed.system.dialing import Dial
+from winnow.testbed.system.namespaces import Entrance
+from winnow.testbed.system.netlink import Address
+from winnow.testbed.system.networks import Networks, ProcessNetwork
+from winnow.testbed.system.ports import DEFAULT_EPHEMERAL_PORTS, LOOPBACK, ephemeral_ports
+from winnow.testbed.system.stacks import ANY_HOST, MACHINES_STACK, Stack
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 from winnow.trace.targets.processes import ChannelSpec
 
 _TCP, _UDP = socket.IPPROTO_TCP, socket.IPPROTO_UDP

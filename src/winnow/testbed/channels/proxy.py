@@ -17,15 +17,15 @@ from typing import TYPE_CHECKING
 
 from msgspec import structs
 
-from winnow.testbed.channels.addresses import Endpoint, ProcessId
-from winnow.testbed.channels.conditions import affects
-from winnow.testbed.channels.hang_ups import HangUp
-from winnow.testbed.channels.poller import OpenWire, Wire
-from winnow.testbed.channels.relay import Relay
-from winnow.testbed.channels.wiring import Incoming, ProcessWiring
-from winnow.testbed.exchange import Exchange
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
+from winnow.testbed.system.addresses import Endpoint, ProcessId
+from winnow.testbed.system.poller import OpenWire, Wire
+from winnow.testbed.wire.conditions import affects
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.hang_ups import HangUp
+from winnow.testbed.wire.relay import Relay
+from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, TlsKeys, keys_of
@@ -33,7 +33,7 @@ from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, TlsKeys, k
 if TYPE_CHECKING:
     from ssl import SSLError
 
-    from winnow.testbed.channels.tls import Interception
+    from winnow.testbed.wire.tls import Interception
 
 _DESCRIPTORS_PER_RELAY = 3  # it takes two, and the rest are for the switches
 # For so long the next input waits until a killed process has let go of its sockets, and only the
@@ -46,7 +46,7 @@ def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> 
     """Returns the function that opens a switch's end of a connection, with TLS if need be."""
     if (keys := keys_of(spec.tls)) is None:
         return partial(Wire, exchange.poller)
-    from winnow.testbed.channels.tls import TlsIdentity, TlsWire
+    from winnow.testbed.wire.tls import TlsIdentity, TlsWire
 
     def complain(error: "SSLError") -> None:
         where = f"between a switch and replica {replica.id.machine}"
@@ -230,7 +230,7 @@ class Proxy:
         relay.tend()
 
     def _intercept(self, called: Endpoint, caller: ProcessId, keys: TlsKeys) -> "Interception":
-        from winnow.testbed.channels.tls import Interception, TlsIdentity
+        from winnow.testbed.wire.tls import Interception, TlsIdentity
 
         def identity_of(process: ProcessId, is_server: bool) -> TlsIdentity:
             machine = self.machines[process.machine]

@@ -12,12 +12,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
-from winnow.testbed.channels.addresses import COMMANDS, Addresses, Endpoint, ProcessId
-from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Door
 from winnow.testbed.channels.ended_calls import EndedCalls
-from winnow.testbed.channels.owners import far_end, sockets_of
-from winnow.testbed.channels.ports import (
+from winnow.testbed.system.addresses import COMMANDS, Addresses, Endpoint, ProcessId
+from winnow.testbed.system.dialing import Dial
+from winnow.testbed.system.namespaces import Entrance
+from winnow.testbed.system.owners import far_end, sockets_of
+from winnow.testbed.system.ports import (
     LOOPBACK,
     ListedSocket,
     count_datagrams,
@@ -26,11 +27,10 @@ from winnow.testbed.channels.ports import (
     tcp_connections,
     tcp_listeners,
 )
-from winnow.testbed.channels.wiring import Incoming, ProcessWiring
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.namespaces import Entrance
-from winnow.testbed.isolation.stacks import MACHINES_STACK
-from winnow.testbed.processes.reaper import descendants
+from winnow.testbed.system.reaper import descendants
+from winnow.testbed.system.stacks import MACHINES_STACK
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 from winnow.trace.errors import BadInputError
 
 _LOOK_FOR_SLIPS_EVERY_S = 0.1

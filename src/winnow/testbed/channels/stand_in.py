@@ -11,7 +11,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from winnow.testbed.channels.poller import Poller
+from winnow.testbed.system.poller import Poller
 
 _IDLE_S, _ON_DUTY_S = 0.03, 0.005  # how often the thread wakes
 # The thread gives up Python's lock at every read and write, and must get it back sooner than usual.

@@ -13,13 +13,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
-from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.casts import Casts
 from winnow.testbed.channels.doors import attach_filter
-from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.ports import DEFAULT_EPHEMERAL_PORTS, counters_in
 from winnow.testbed.clock.skipping import SkippingClock
-from winnow.testbed.isolation.stacks import PrivateStack
+from winnow.testbed.system.addresses import ProcessId
+from winnow.testbed.system.poller import Poller
+from winnow.testbed.system.ports import DEFAULT_EPHEMERAL_PORTS, counters_in
+from winnow.testbed.system.stacks import PrivateStack
 
 # Classic BPF that keeps a reset with the sequence number 0, by which the kernel refuses a call.
 _LOAD_WORD, _LOAD_BYTE, _IF_EQUAL, _IF_ANY_BIT, _KEEP_BYTES = 0x20, 0x30, 0x15, 0x45, 0x06

@@ -23,10 +23,10 @@ from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.processes.idleness import cpu_waits_s
 from winnow.testbed.processes.output import LINE_BUFFERS
+from winnow.testbed.system.idleness import cpu_waits_s
+from winnow.testbed.system.poller import Poller
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 

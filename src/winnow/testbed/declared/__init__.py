@@ -1,1 +1,1 @@
-"""Carries out the inputs, and judges the invariants, that a target declares for itself."""
+"""Carries out the inputs, and asks for the invariants, that a target declares as commands."""

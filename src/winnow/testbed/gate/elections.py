@@ -4,7 +4,7 @@
 
 For 0.7 s the timers of every etcd are delayed. Then replica 1's fire before the others', until
 some replica logs "store-leader". With no `first`, the timers are only delayed, so that an outage of
-that length passes with no election. clock/speeds.py says how the clocks bring that about.
+that length passes with no election. pacing/speeds.py says how the clocks bring that about.
 """
 
 from dataclasses import dataclass

@@ -5,9 +5,9 @@ names one that does not come back or has stopped reading. Nothing here waits.
 from collections.abc import Collection
 from math import inf
 
-from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.deployment import Deployment
-from winnow.testbed.health.phases import Phase, Sign
+from winnow.testbed.openflow.control import ControlPort
+from winnow.testbed.openflow.phases import Phase, Sign
 
 
 class HealthWatch:

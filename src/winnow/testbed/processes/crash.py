@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from winnow.testbed.processes.log_files import LinePattern
+from winnow.testbed.logs.log_files import LinePattern
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash, with_details
 from winnow.trace.signal_dumps import FAULTS, OVERFLOW, endless_recursion, interrupted_function
 from winnow.trace.violation import Violation, Witness

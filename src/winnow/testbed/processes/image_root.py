@@ -15,10 +15,10 @@ from winnow.builds import bundles
 from winnow.builds.image_layers import MODES_FILE
 from winnow.builds.records import Image
 from winnow.builds.view import resolve
-from winnow.testbed.isolation.namespaces import HOW_TO_ALLOW, testbed_failure
-from winnow.testbed.processes import reaper
 from winnow.testbed.processes.output import LINE_BUFFERS
 from winnow.testbed.processes.workspace import Workspace, empty_folder
+from winnow.testbed.system import reaper
+from winnow.testbed.system.namespaces import HOW_TO_ALLOW, testbed_failure
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand

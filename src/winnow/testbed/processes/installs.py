@@ -10,10 +10,10 @@ from winnow.builds import bundles
 from winnow.builds.recipes import Recipe
 from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder
 from winnow.builds.trees import ProvidedTree, Supplies, Tree
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.poller import Poller
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import files_named_in

@@ -7,10 +7,10 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
-from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.workspace import Workspace
+from winnow.testbed.system.addresses import Addresses, ProcessId
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.processes import ProcessSpec
 

@@ -12,19 +12,19 @@ from typing import NamedTuple
 
 from winnow.builds.records import Image
 from winnow.builds.view import resolve
-from winnow.testbed.channels.addresses import COMMANDS, ProcessId
-from winnow.testbed.channels.poller import Poller
-from winnow.testbed.channels.wiring import ProcessWiring
 from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.logs.log_files import LinePattern, LogFile
 from winnow.testbed.options import Options
 from winnow.testbed.processes.image_root import ImageRoot
-from winnow.testbed.processes.log_files import LinePattern, LogFile
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
-from winnow.testbed.processes.reaper import FELLOW_VARIABLE
 from winnow.testbed.processes.unflushed import unflushed_lines
 from winnow.testbed.processes.workspace import empty_folder
+from winnow.testbed.system.addresses import COMMANDS, ProcessId
+from winnow.testbed.system.poller import Poller
+from winnow.testbed.system.reaper import FELLOW_VARIABLE
+from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.target import Target

@@ -11,9 +11,9 @@ import re
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from winnow.testbed.channels.poller import Poller
-from winnow.testbed.isolation.namespaces import testbed_failure
-from winnow.testbed.processes.log_files import LineReader, is_cut
+from winnow.testbed.logs.log_files import LineReader, is_cut
+from winnow.testbed.system.namespaces import testbed_failure
+from winnow.testbed.system.poller import Poller
 
 LINE_BUFFERS = Path(__file__).with_name("line_buffers.so")
 

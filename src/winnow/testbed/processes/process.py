@@ -14,13 +14,13 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
-from winnow.testbed.isolation.namespaces import WINNOWS_OWN, Entrance
-from winnow.testbed.processes import reaper
-from winnow.testbed.processes.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
+from winnow.testbed.system import reaper
+from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
+from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
+from winnow.testbed.system.poller import Poller
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1

@@ -6,9 +6,9 @@ import shlex
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from winnow.testbed.channels.dialing import Dial
-from winnow.testbed.processes.log_files import LinePattern
+from winnow.testbed.logs.log_files import LinePattern
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.dialing import Dial
 from winnow.trace.targets.processes import Readiness
 
 _DIAL_EVERY_S = 0.005

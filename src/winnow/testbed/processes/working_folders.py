@@ -13,8 +13,8 @@ from functools import partial
 from pathlib import Path
 
 from winnow.builds.working_trees import is_own_code
-from winnow.testbed.channels.poller import Poller
-from winnow.testbed.processes.folder_news import OPENED, FolderNews
+from winnow.testbed.system.folder_news import OPENED, FolderNews
+from winnow.testbed.system.poller import Poller
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _NEVER_SHARED = {OLD_BUILDS_FOLDER, "__pycache__"}  # the second holds one build's code

@@ -49,7 +49,7 @@ class Workspace:
         self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}
         if uses_own_keys(target):
-            from winnow.testbed.channels.tls import make_keys
+            from winnow.testbed.wire.tls import make_keys
 
             self._keys = make_keys(self.folder, Layout(target).hosts)
 

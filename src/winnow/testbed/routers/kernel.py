@@ -19,10 +19,10 @@ from ipaddress import IPv4Address
 from itertools import chain
 
 from winnow.fabric.routing import KernelRoute, by_preference, route_to
-from winnow.testbed.isolation import netlink
-from winnow.testbed.isolation.namespaces import Namespaces
-from winnow.testbed.isolation.stacks import PrivateStack, StackSocket
 from winnow.testbed.routers.plan import RouterPlan
+from winnow.testbed.system import netlink
+from winnow.testbed.system.namespaces import Namespaces
+from winnow.testbed.system.stacks import PrivateStack, StackSocket
 
 _FIRST_INDEX = 1000  # some kernels put tunnels at the first indexes
 _HIGHEST_TTL = 255

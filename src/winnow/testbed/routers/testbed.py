@@ -11,15 +11,15 @@ from functools import partial
 from pathlib import Path
 
 from winnow.fabric.routing import RoutedNetwork
-from winnow.testbed.channels.addresses import Addresses
-from winnow.testbed.channels.ports import Ports
-from winnow.testbed.channels.relay import Relay
-from winnow.testbed.isolation.namespaces import HOW_TO_ALLOW, testbed_failure, why_denied
-from winnow.testbed.isolation.stacks import why_no_stacks
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.testbed.routers.plan import fill_in_files, plan_routers
 from winnow.testbed.routers.wiring import RouterWiring
+from winnow.testbed.system.addresses import Addresses
+from winnow.testbed.system.namespaces import HOW_TO_ALLOW, testbed_failure, why_denied
+from winnow.testbed.system.ports import Ports
+from winnow.testbed.system.stacks import why_no_stacks
 from winnow.testbed.testbed import Testbed
+from winnow.testbed.wire.relay import Relay
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.routers import suits_routers

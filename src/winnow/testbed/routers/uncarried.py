@@ -6,7 +6,7 @@ import socket
 from collections.abc import Collection
 
 from winnow.testbed.channels.doors import attach_filter
-from winnow.testbed.isolation.stacks import PrivateStack
+from winnow.testbed.system.stacks import PrivateStack
 
 _IPV4, _IPV6, _ARP, _ANY_ETHERTYPE = 0x0800, 0x86DD, 0x0806, 3
 _ASKER_AT, _ASKED_FOR_AT = 14, 24  # in ARP

@@ -9,18 +9,18 @@ from collections.abc import Collection, Iterator
 from functools import partial
 from socket import socket
 
-from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.datagrams import Datagrams, PathToPort
-from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.doors import AcceptedCall, Bell, Door
-from winnow.testbed.channels.ports import LOOPBACK
-from winnow.testbed.channels.wiring import Incoming, ProcessWiring
-from winnow.testbed.exchange import Exchange
-from winnow.testbed.isolation.namespaces import Entrance
-from winnow.testbed.isolation.netlink import Address
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.testbed.routers.plan import LinkEnd
 from winnow.testbed.routers.uncarried import UncarriedWatch
+from winnow.testbed.system.addresses import Addresses, Endpoint, ProcessId
+from winnow.testbed.system.dialing import Dial
+from winnow.testbed.system.namespaces import Entrance
+from winnow.testbed.system.netlink import Address
+from winnow.testbed.system.ports import LOOPBACK
+from winnow.testbed.wire.exchange import Exchange
+from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 
 
 class RouterWiring(ProcessWiring):

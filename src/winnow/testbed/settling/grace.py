@@ -5,9 +5,9 @@ import os
 from math import inf
 from typing import NamedTuple
 
-from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.processes.idleness import cpu_waits_s, own_cpu_s, used_cpu_s
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.idleness import cpu_waits_s, own_cpu_s, used_cpu_s
+from winnow.testbed.system.poller import Stalls
 from winnow.testbed.testbed import Testbed
 
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise

@@ -15,9 +15,9 @@ less, its own timers may be enough to keep it busy.
 
 from collections import defaultdict
 
-from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.processes.idleness import count_awake, count_cores, used_cpu_s
+from winnow.testbed.openflow.control import ControlPort
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES
+from winnow.testbed.system.idleness import count_awake, count_cores, used_cpu_s
 from winnow.testbed.testbed import Testbed
 
 # A replica that gets next to no CPU, or waits for a stalled disk, is given up after this long.

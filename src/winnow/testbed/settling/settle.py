@@ -17,10 +17,10 @@ from dataclasses import dataclass
 from math import inf
 from typing import NoReturn
 
-from winnow.testbed.channels.control import ControlPort
-from winnow.testbed.clock.strides import SHORTEST_S
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
+from winnow.testbed.openflow.control import ControlPort
+from winnow.testbed.pacing.strides import SHORTEST_S
 from winnow.testbed.routers.wiring import RouterWiring
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.hosts import Hosts

@@ -12,8 +12,8 @@ import time
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from winnow.testbed.channels.poller import Stalls
-from winnow.testbed.processes.idleness import own_cpu_wait_s
+from winnow.testbed.system.idleness import own_cpu_wait_s
+from winnow.testbed.system.poller import Stalls
 from winnow.trace.outcome import Reason, Trouble
 
 # If Winnow waited for a core so many times longer than it used one, the lack of a violation in that

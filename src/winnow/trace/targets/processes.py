@@ -22,7 +22,7 @@ Command = Annotated[tuple[str, ...], limited("is empty (list the program first)"
 _Bytes = Annotated[int, limited("is no count of bytes (use 0 or more)", ge=0)]
 _Port = Annotated[int, limited("is no port (use 1 to 65535)", ge=0, le=65535)]
 
-# To add a framing, see testbed/framing/splitters.py.
+# To add a framing, see testbed/wire/framing/splitters.py.
 Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "bgp", "bfd", "opaque"]
 # A stream with one of these framings cannot lose a message: the receiver would read what follows
 # the gap as garbage.

@@ -21,15 +21,15 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.frontend.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.farm.storage.access.memory import Contents
 from tests.minimize.planted import Bug
+from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.client import WRITE_TIMEOUT_S, Client
 from winnow.farm.config import Token
 from winnow.farm.frontend.api import intake
-from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest
-from winnow.farm.frontend.desk import Frontend
-from winnow.farm.jobs import Receipt
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.intake.shapes import CampaignRequest, NightRequest
+from winnow.farm.model.jobs import Receipt
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import UnavailableError
-from winnow.farm.triage.records import ReplayRequest
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import TargetFile
 

@@ -20,13 +20,14 @@ from bench.farm.rig import Rig, local_farm, wait_until
 from bench.farm.standin import TARGET, TOPOLOGY
 from tests.farm.frontend.api.served import TOKENS, WITH_AN_OPERATOR, Served, served
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm import messages, vetting
+from winnow.farm import messages
 from winnow.farm.config import Token
-from winnow.farm.frontend.api.shapes import CampaignRequest
-from winnow.farm.machines.keys import machine_named_in
+from winnow.farm.intake.shapes import CampaignRequest
 from winnow.farm.records import tokens
+from winnow.farm.runtime import vetting
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.machines.keys import machine_named_in
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace

@@ -12,7 +12,7 @@ import uvloop
 
 from winnow.farm.coordinator.__main__ import _Server
 from winnow.farm.frontend.api.connections import GuardedProtocol
-from winnow.farm.tasks import stop
+from winnow.farm.runtime.tasks import stop
 
 
 def test_a_request_that_is_under_way_gets_no_status_that_would_call_it_failed() -> None:

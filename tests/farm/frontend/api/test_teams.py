@@ -15,21 +15,21 @@ from fastapi.routing import APIRoute
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import WITH_AN_OPERATOR, Served, served
 from tests.farm.frontend.api.test_app import ANOTHER, CAMPAIGN, NIGHT, TRACE
 from tests.farm.storage.access.memory import MemoryStorage
-from tests.farm.triage.failures import failure, save
+from winnow.farm.bugs.records import BugEdit, FixCheck, ReplayRequest
 from winnow.farm.client import Client, TokenError
 from winnow.farm.config import Token, TokenRight
 from winnow.farm.frontend.api import common
 from winnow.farm.frontend.web import pages
-from winnow.farm.jobs import Replaying
+from winnow.farm.model.jobs import Replaying
 from winnow.farm.records import history
 from winnow.farm.records.catalog import ARCHIVED
 from winnow.farm.records.job_archives import MAGIC
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import EMPTY
-from winnow.farm.triage.records import BugEdit, FixCheck, ReplayRequest
 from winnow.minimize.entries import Started
 from winnow.replay.attempt import Subsequence
 from winnow.trace.errors import BadInputError

@@ -10,19 +10,19 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import WITH_AN_OPERATOR, Served
 from tests.farm.frontend.api.test_app import CAMPAIGN, TRACE
 from tests.farm.frontend.web.test_pages import command_at
 from tests.farm.machines import test_pools
 from tests.farm.storage.access.memory import MemoryStorage
-from tests.farm.triage.failures import failure, save
 from tests.fixes.toy_builds import toy_build
+from winnow.farm.bugs.records import BugEdit, FixCheck, ReplayRequest
 from winnow.farm.client import Client
 from winnow.farm.config import Token
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import UnavailableError
-from winnow.farm.triage.records import BugEdit, FixCheck, ReplayRequest
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 

@@ -11,19 +11,19 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.browsing import PHONE, browsing
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import Served, served
 from tests.farm.frontend.web.test_pages import CRASH, FLAP, contents, farm, sign_in  # noqa: F401 (fixtures)
 from tests.farm.storage.access.memory import Contents, MemoryStorage
-from tests.farm.triage.failures import failure, save
 from winnow.diagnosis.record import Diagnosis
+from winnow.farm.bugs.records import BugEdit
 from winnow.farm.client import Client
-from winnow.farm.frontend.api.shapes import Share
 from winnow.farm.frontend.web.users import Use, Workers, users_of
-from winnow.farm.jobs import Campaign, Job, JobVerdict, Night
+from winnow.farm.intake.shapes import Share
+from winnow.farm.model.jobs import Campaign, Job, JobVerdict, Night
+from winnow.farm.model.teams import DEFAULT_TEAM
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.storage.access.interface import EMPTY
-from winnow.farm.teams import DEFAULT_TEAM
-from winnow.farm.triage.records import BugEdit
 from winnow.night.book import Book, pack
 from winnow.trace.targets.build import Build
 

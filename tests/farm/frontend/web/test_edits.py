@@ -12,10 +12,10 @@ from tests.browsing import browsing
 from tests.farm.frontend.api.served import Served
 from tests.farm.frontend.web import test_pages
 from tests.farm.frontend.web.test_pages import CRASH, FLAP, PATIENCE_MS, sign_in
+from winnow.farm.bugs.records import BugEdit
+from winnow.farm.bugs.service import Triage
 from winnow.farm.client import Client
 from winnow.farm.storage.access.interface import UnavailableError
-from winnow.farm.triage.records import BugEdit
-from winnow.farm.triage.service import Triage
 
 contents, farm = test_pages.contents, test_pages.farm
 

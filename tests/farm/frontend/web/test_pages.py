@@ -19,15 +19,15 @@ from prometheus_client.parser import text_string_to_metric_families
 from typer.testing import CliRunner
 
 from tests.browsing import PHONE, browsing, too_wide_in
+from tests.farm.bugs.failures import failure, save
 from tests.farm.frontend.api.served import Served, served
 from tests.farm.storage.access.memory import Contents, MemoryStorage
-from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
 from winnow.cli.main import app
 from winnow.diagnosis.record import Diagnosis, digest
+from winnow.farm.bugs.records import BugEdit, FixCheck
 from winnow.farm.client import Client
-from winnow.farm.jobs import Job
-from winnow.farm.triage.records import BugEdit, FixCheck
+from winnow.farm.model.jobs import Job
 from winnow.report.page.explanation import explain
 from winnow.trace.file import parse_trace
 

@@ -10,14 +10,14 @@ from tests.farm.frontend.api.served import served
 from tests.farm.frontend.api.test_app import TRACE
 from tests.farm.frontend.web.test_pages import PATIENCE_MS, sign_in
 from tests.farm.simulation.test_night_accounts import REQUEST
-from winnow.farm import nights
+from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.client import Client
 from winnow.farm.frontend.api.reading import view_of
-from winnow.farm.frontend.api.shapes import Share
 from winnow.farm.frontend.web import pages
-from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.night_report import report_on
-from winnow.farm.triage.records import ReplayRequest
+from winnow.farm.intake.shapes import Share
+from winnow.farm.model.jobs import CAMPAIGNS
+from winnow.farm.nights import leading as nights
+from winnow.farm.nights.report import report_on
 
 
 def test_the_farm_is_not_called_idle_while_another_teams_tasks_wait(

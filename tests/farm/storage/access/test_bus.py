@@ -21,13 +21,13 @@ import uvloop
 
 from bench.storage.rig import STORES, running_stores, until
 from winnow.farm.config import Access, StoreAddress
-from winnow.farm.machines import keys
 from winnow.farm.operate import configure
-from winnow.farm.operate.ports import claim_block
+from winnow.farm.runtime.ports import claim_block
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON_EVERY_S, SILENCE_S, StoreBus
 from winnow.farm.storage.access.client import connect
-from winnow.farm.tasks import stop
+from winnow.farm.storage.machines import keys
 
 GREETING = b'INFO {"server_id": "one", "auth_required": true, "max_payload": 1000}\r\n'
 PATIENCE_S = 15

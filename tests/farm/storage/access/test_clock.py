@@ -13,10 +13,10 @@ import winnow.farm
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.planted import Bug
+from winnow.farm.bugs.records import Checked, Entry, FixCheck
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.storage.access.clock import FarmClock
-from winnow.farm.triage.records import Checked, Entry, FixCheck
 from winnow.minimize.search import Limits
 from winnow.trace.file import encode_trace, parse_trace
 
@@ -27,7 +27,7 @@ OWN_CLOCKS = {
     "storage/ledger/store.py": "a store tells its time",
     "storage/ledger/voter.py": "so does one that is fenced for an operator's word",
     "storage/blobs/folder.py": "it dates tombstones, and either store's clock can keep a copy",
-    "machines/keys.py": "`winnow configure` dates a key, and has no farm to ask",
+    "storage/machines/keys.py": "`winnow configure` dates a key, and has no farm to ask",
     "operate/store_list.py": "it dates zones too, and never before their last revision",
     "operate/certificates.py": "a certificate lasts ten years",
     "operate/folder_storage.py": "there is only one machine",

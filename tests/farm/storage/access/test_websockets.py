@@ -8,9 +8,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.storage.access.websockets import WebSocketPool
-from winnow.farm.tasks import stop
 
 pytestmark = pytest.mark.anyio
 

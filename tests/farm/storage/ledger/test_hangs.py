@@ -20,13 +20,13 @@ from chaos.machine import pids_of
 from tests.farm.storage.ledger.saving import assert_saved, save_things
 from winnow.farm.config import StoreAddress
 from winnow.farm.operate.configure import STORE_FILE
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.bus import dial, hang_up
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.ledger import blob_supervisor
 from winnow.farm.storage.ledger.epochs import decree, start_epoch
-from winnow.farm.tasks import stop
 
 pytestmark = pytest.mark.anyio
 

@@ -11,7 +11,6 @@ import pytest
 from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, running_stores
-from winnow.farm.machines.keys import machine_named_in, new_key
 from winnow.farm.operate.configure import new_farm
 from winnow.farm.operate.readiness import all_whole, hear_from_stores
 from winnow.farm.records.roster import Roster
@@ -22,6 +21,7 @@ from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.ledger.routes import PROBE
+from winnow.farm.storage.machines.keys import machine_named_in, new_key
 
 pytestmark = pytest.mark.anyio
 

@@ -22,6 +22,7 @@ from tests.farm.storage.ledger.saving import (
 )
 from winnow.farm.config import COPIES
 from winnow.farm.operate.configure import STORE_FILE
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.calls import LedgerCall, Read, Reply
 from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError, UnknownOutcomeError
@@ -31,7 +32,6 @@ from winnow.farm.storage.ledger import bus_server, disk
 from winnow.farm.storage.ledger.copy import verify
 from winnow.farm.storage.ledger.follower import Follower, FollowerReceipt, LeaderOrder
 from winnow.farm.storage.ledger.store import serve
-from winnow.farm.tasks import stop
 
 pytestmark = pytest.mark.anyio
 

@@ -20,6 +20,7 @@ from aiohttp import web
 
 from bench.storage.rig import Rig, patiently, until
 from winnow.farm.config import StoreAddress
+from winnow.farm.runtime.tasks import keep_running, stop
 from winnow.farm.storage.access.calls import (
     PROTOCOL,
     Caller,
@@ -38,7 +39,6 @@ from winnow.farm.storage.ledger.leader import Leader
 from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.store import ledger_application
 from winnow.farm.storage.ledger.voter import Voter
-from winnow.farm.tasks import keep_running, stop
 
 
 class _CutCaller(Caller):

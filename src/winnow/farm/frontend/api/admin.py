@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from winnow.farm.config import Access, Token
 from winnow.farm.frontend.api.common import Admin, Farm, Key, Operator, Own
 from winnow.farm.frontend.api.routing import JsonRouter
-from winnow.farm.frontend.api.shapes import (
+from winnow.farm.frontend.team_view import TeamView
+from winnow.farm.intake.shapes import (
     ApiError,
     Named,
     NewToken,
@@ -15,11 +16,11 @@ from winnow.farm.frontend.api.shapes import (
     TokenListing,
     WorkerListing,
 )
-from winnow.farm.frontend.team_view import TeamView
-from winnow.farm.machines import keys, pools
-from winnow.farm.machines.pools import JoinRequest
+from winnow.farm.model import pools
+from winnow.farm.model.pools import JoinRequest
 from winnow.farm.records.tokens import TokenHolder
 from winnow.farm.storage.access.interface import ConflictError
+from winnow.farm.storage.machines import keys
 
 router = JsonRouter(prefix="/v1")
 

@@ -15,11 +15,11 @@ from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api import admin, bugs, ingest, metrics, reading
 from winnow.farm.frontend.api.common import Context, Farm
 from winnow.farm.frontend.api.routing import DESCRIBED, answer, gives
-from winnow.farm.frontend.api.shapes import STATUS_OF, ApiError, Problem, Ready
-from winnow.farm.frontend.desk import KeyInUseError
 from winnow.farm.frontend.web import pages, session
 from winnow.farm.frontend.web.html import problem_page
-from winnow.farm.jobs import NotFoundError
+from winnow.farm.intake.desk import KeyInUseError
+from winnow.farm.intake.shapes import STATUS_OF, ApiError, Problem, Ready
+from winnow.farm.model.jobs import NotFoundError
 from winnow.farm.records.changes import noting_changes
 from winnow.farm.storage.access.interface import StoreError, UnknownOutcomeError
 from winnow.trace.errors import BadInputError

@@ -5,13 +5,13 @@ from typing import Annotated
 from fastapi import Depends, Query
 
 from winnow.diagnosis.record import digest
+from winnow.farm.bugs import records
+from winnow.farm.bugs.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
+from winnow.farm.bugs.service import RECENT_S
+from winnow.farm.frontend import duplicates
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, Key, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
-from winnow.farm.frontend.api.shapes import DuplicatePage, Unpacked
-from winnow.farm.packs import duplicates
-from winnow.farm.triage import records
-from winnow.farm.triage.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
-from winnow.farm.triage.service import RECENT_S
+from winnow.farm.intake.shapes import DuplicatePage, Unpacked
 from winnow.trace.errors import BadInputError
 
 router = JsonRouter(prefix="/v1/bugs")

@@ -12,16 +12,16 @@ from fastapi import Depends, Path, Query, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from markupsafe import Markup
 
+from winnow.farm.bugs.service import Triage
 from winnow.farm.config import Access, Right, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
-from winnow.farm.frontend.api.shapes import ApiError
 from winnow.farm.frontend.team_view import TeamView
-from winnow.farm.jobs import Job
+from winnow.farm.intake.shapes import ApiError
+from winnow.farm.model.jobs import Job
+from winnow.farm.model.teams import Commission, Priority, within
 from winnow.farm.records.tokens import FRESH_S, TokenBook, TokenHolder
 from winnow.farm.storage.access.interface import StoreError
-from winnow.farm.teams import Commission, Priority, within
-from winnow.farm.triage.service import Triage
 from winnow.trace.blocks import MAX_FILE_BYTES
 
 # How long a request waits for the stores, and how long if they are already known to be in trouble.

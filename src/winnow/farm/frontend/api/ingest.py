@@ -9,14 +9,14 @@ from fastapi import Path as InPath
 from fastapi import Query, Request
 
 from winnow.builds.records import MAX_BUNDLE_BYTES
-from winnow.farm.frontend.api import shapes
+from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, Own, Submitter
 from winnow.farm.frontend.api.intake import receive
 from winnow.farm.frontend.api.routing import JsonRouter, takes
-from winnow.farm.frontend.api.shapes import ApiError, BundleState, CampaignRequest, NightRequest
-from winnow.farm.jobs import CampaignPlan, Job, Receipt
-from winnow.farm.teams import Commission
-from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.farm.intake import shapes
+from winnow.farm.intake.shapes import ApiError, BundleState, CampaignRequest, NightRequest
+from winnow.farm.model.jobs import CampaignPlan, Job, Receipt
+from winnow.farm.model.teams import Commission
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 from winnow.trace.targets.build import MAX_LABEL_LENGTH

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager, nullcontext
 from fastapi import Request
 from starlette.requests import ClientDisconnect
 
-from winnow.farm.frontend.api.shapes import ApiError
+from winnow.farm.intake.shapes import ApiError
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 

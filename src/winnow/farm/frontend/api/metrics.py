@@ -10,15 +10,15 @@ from typing import Any, get_args
 import prometheus_client as prometheus
 from fastapi.responses import PlainTextResponse
 
-from winnow.farm.coordinator.job_runs.base import REPLAY_COUNTS
+from winnow.farm.bugs.records import BugState
+from winnow.farm.bugs.service import RECENT_S
 from winnow.farm.frontend.api.common import Farm, Own
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.routing import JsonRouter
-from winnow.farm.frontend.api.shapes import ApiError
 from winnow.farm.frontend.team_view import TeamView
-from winnow.farm.jobs import State
-from winnow.farm.triage.records import BugState
-from winnow.farm.triage.service import RECENT_S
+from winnow.farm.intake.shapes import ApiError
+from winnow.farm.job_runs.base import REPLAY_COUNTS
+from winnow.farm.model.jobs import State
 
 router = JsonRouter()
 prometheus.disable_created_metrics()  # type: ignore[no-untyped-call]

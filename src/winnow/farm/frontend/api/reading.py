@@ -9,13 +9,13 @@ from fastapi import Query
 from fastapi.responses import StreamingResponse
 
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.frontend.api import shapes
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.team_view import TeamView
-from winnow.farm.ids import PACKED_ID
-from winnow.farm.jobs import Job, Kind, NotFoundError, State
+from winnow.farm.intake import shapes
 from winnow.farm.messages import new_session
+from winnow.farm.model.ids import PACKED_ID
+from winnow.farm.model.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.records.history import JobHistory
 from winnow.farm.records.job_archives import find_archived_job
 from winnow.farm.records.trace_registry import Deleted, Deleting

@@ -18,8 +18,8 @@ from fastapi import APIRouter, Depends, Request, Response
 from fastapi.responses import PlainTextResponse, StreamingResponse
 
 from winnow.farm.frontend.api.common import MAY_READ, MAY_SUBMIT, Farm
-from winnow.farm.frontend.api.shapes import CampaignRequest, NightRequest, Problem, needs_room
-from winnow.farm.vetting import vet
+from winnow.farm.intake.shapes import CampaignRequest, NightRequest, Problem, needs_room
+from winnow.farm.runtime.vetting import vet
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
 from winnow.trace.targets.target import Target

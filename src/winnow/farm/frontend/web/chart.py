@@ -5,7 +5,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.records.history import JobHistory
 
 LEFT, RIGHT, TOP, BOTTOM = 56, 1080, 16, 270  # the edges of the plot, in the SVG's pixels

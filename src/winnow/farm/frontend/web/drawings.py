@@ -10,7 +10,7 @@ from markupsafe import Markup
 from winnow.farm.frontend.api.common import Context
 from winnow.farm.frontend.web.chart import BOTTOM, LEFT, RIGHT, TOP, chart_of
 from winnow.farm.frontend.web.html import templates
-from winnow.farm.jobs import Job
+from winnow.farm.model.jobs import Job
 from winnow.farm.storage.access.interface import NoSuchBlobError
 from winnow.report.page.explanation import decode_explanation
 

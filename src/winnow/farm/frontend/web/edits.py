@@ -6,8 +6,8 @@ author has changed, and is refused if that, or the bug itself, is no longer as i
 
 import msgspec
 
-from winnow.farm.triage.records import BugEdit
-from winnow.farm.triage.service import Triage
+from winnow.farm.bugs.records import BugEdit
+from winnow.farm.bugs.service import Triage
 from winnow.trace.errors import BadInputError
 
 Form = dict[str, list[str]]

@@ -9,7 +9,7 @@ from fastapi.responses import RedirectResponse
 from jinja2 import PackageLoader
 
 from winnow.farm.frontend.api.common import Context
-from winnow.farm.frontend.api.shapes import ApiError
+from winnow.farm.intake.shapes import ApiError
 from winnow.report.page.render import duration, make_environment
 
 MAX_FORM_BYTES = 2**16

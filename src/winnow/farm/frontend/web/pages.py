@@ -11,6 +11,7 @@ import msgspec
 from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import Bug, BugFilter, BugState
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own
 from winnow.farm.frontend.api.reading import download, seen_by, view_of
 from winnow.farm.frontend.web.drawings import explanation_of, search_of, summary_of
@@ -18,8 +19,7 @@ from winnow.farm.frontend.web.edits import edit_of, require_as_shown
 from winnow.farm.frontend.web.html import form_of, page, see
 from winnow.farm.frontend.web.session import Guest
 from winnow.farm.frontend.web.users import users_of
-from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.triage.records import Bug, BugFilter, BugState
+from winnow.farm.model.jobs import CAMPAIGNS, Job, State
 from winnow.trace.errors import BadInputError
 
 LISTED = 50

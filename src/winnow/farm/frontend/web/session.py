@@ -11,9 +11,9 @@ from fastapi import APIRouter, Depends, Request, Response
 
 from winnow.farm.frontend.api.common import Farm
 from winnow.farm.frontend.api.intake import check_again_after_the_body
-from winnow.farm.frontend.api.shapes import ApiError
 from winnow.farm.frontend.web import cookies
 from winnow.farm.frontend.web.html import HEADERS, form_of, page, see
+from winnow.farm.intake.shapes import ApiError
 from winnow.farm.records.tokens import derived
 from winnow.farm.storage.access.interface import StoreError
 from winnow.report.page.render import stylesheet

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from winnow.farm.frontend.api.shapes import Share
+from winnow.farm.intake.shapes import Share
 from winnow.farm.records.catalog import Catalog
 
 

@@ -12,10 +12,10 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
+from winnow.farm.runtime.tasks import AnyCoroutine, never_ending
 from winnow.farm.storage.access.interface import StoreError, UnavailableError, UnknownOutcomeError
 from winnow.farm.storage.access.members import HeardMembers, Members
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS, WebSocketPool
-from winnow.farm.tasks import AnyCoroutine, never_ending
 
 REPORT_S = 1.5
 # A process that was itself held up for this long while it waited for reports may have missed some,

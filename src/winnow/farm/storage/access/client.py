@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from winnow.farm.config import Access
+from winnow.farm.runtime.tasks import keep_running, start_watched, stop
 from winnow.farm.storage.access.bus import StoreBus
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.access.interface import Health, StoreError, UnavailableError
@@ -16,7 +17,6 @@ from winnow.farm.storage.access.ledger import ReplicatedLedger
 from winnow.farm.storage.access.monitor import StoreMonitor
 from winnow.farm.storage.access.restores import read_bases
 from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.tasks import keep_running, start_watched, stop
 
 # The stores replace a silent leader within a few seconds, but may need a second try.
 ELECTION_S = 12.0

@@ -2,7 +2,8 @@
 
 NATS cannot limit a sender's rate. So each coordinator counts what it hears from each machine, and
 drops what is too much. It also names the machine to the stores, which keep it off the bus for a
-while (see machines/gatekeeper.py), since even to read and drop a flood would hold up the others.
+while (see storage/machines/gatekeeper.py), since even to read and drop a flood would hold up the
+others.
 """
 
 import time

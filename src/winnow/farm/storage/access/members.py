@@ -28,7 +28,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from winnow.farm.config import QUORUM, Access, StoreAddress, majority_of
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 
 
 class Members(Struct, frozen=True):

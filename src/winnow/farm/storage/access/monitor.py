@@ -18,10 +18,10 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from winnow.farm.config import COPIES, Access
+from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.calls import Caller, Head, Report, Write
 from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
-from winnow.farm.tasks import keep_running
 
 ASK_EVERY_S = 0.25
 ASK_OTHERS_EVERY_S = 0.75  # those that do not vote, of which a large farm has many

@@ -35,7 +35,7 @@ from collections.abc import (
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.farm.service import sync_folder
+from winnow.farm.runtime.service import sync_folder
 from winnow.farm.storage.access.interface import (
     DamagedError,
     NoSuchBlobError,

@@ -16,6 +16,7 @@ from collections import Counter, deque
 from functools import partial
 
 from winnow.farm.config import COPIES
+from winnow.farm.runtime.tasks import start_watched, stop
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.fetching import FETCHES_AT_ONCE
@@ -23,7 +24,6 @@ from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.listings import Lister
 from winnow.farm.storage.blobs.remote import PREFIXES, CallFailedError, KnownStores
 from winnow.farm.storage.blobs.sealed import Key
-from winnow.farm.tasks import start_watched, stop
 
 TELL_EVERY_S = 0.5
 # A successor waits this long for the old machine's first word, and after each for the next.

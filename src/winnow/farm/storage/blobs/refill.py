@@ -19,7 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from winnow.farm.config import COPIES
-from winnow.farm.service import write_private
+from winnow.farm.runtime.service import write_private
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.remote import CallFailedError, KnownStores, RemoteStore, Stock
 

@@ -19,6 +19,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 from winnow.farm.config import COPIES
+from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.interface import DamagedError, StoreError
 from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.fetching import Fetcher
@@ -29,7 +30,6 @@ from winnow.farm.storage.blobs.placement import RepairPlan, plan_repair, take_ro
 from winnow.farm.storage.blobs.remote import PREFIXES, CallFailedError, RemoteStore, Stock
 from winnow.farm.storage.blobs.removal import Remover
 from winnow.farm.storage.blobs.sealed import Key
-from winnow.farm.tasks import keep_running
 
 # The copies of a silent store are made again elsewhere only after this long, so that a reboot does
 # not move its whole disk.

@@ -24,9 +24,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.config import StoreConfig, load_config
-from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
-from winnow.farm.machines.shares import DiskQuotas, Slots
-from winnow.farm.service import tls_context
+from winnow.farm.runtime.service import tls_context
+from winnow.farm.runtime.tasks import AnyCoroutine, keep_running
 from winnow.farm.storage.access.interface import (
     DamagedError,
     NoSuchBlobError,
@@ -49,7 +48,8 @@ from winnow.farm.storage.blobs.remote import (
 )
 from winnow.farm.storage.blobs.repair import Repairer
 from winnow.farm.storage.blobs.sealed import Key, WrongBytesError, checked, joined
-from winnow.farm.tasks import AnyCoroutine, keep_running
+from winnow.farm.storage.machines.gatekeeper import Gatekeeper, NotAdmittedError
+from winnow.farm.storage.machines.shares import DiskQuotas, Slots
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest
 

@@ -13,6 +13,7 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 
 from winnow.farm.config import StoreConfig
+from winnow.farm.runtime.tasks import never_ending
 from winnow.farm.storage.access.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.ledger import server
@@ -26,7 +27,6 @@ from winnow.farm.storage.ledger.routes import (
     Probe,
     Routes,
 )
-from winnow.farm.tasks import never_ending
 
 PROBE_EVERY_S = 0.25
 # A server that passes no message on for this long is started afresh.

@@ -32,7 +32,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct, structs
 
-from winnow.farm.service import sync_folder
+from winnow.farm.runtime.service import sync_folder
 from winnow.farm.storage.access.calls import (
     Answer,
     Epoch,

@@ -36,6 +36,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.calls import (
     OTHER_RELEASE,
     Batch,
@@ -58,7 +59,6 @@ from winnow.farm.storage.ledger.quorum import (
     sure_among,
     why_not_admitted,
 )
-from winnow.farm.tasks import stop
 
 # A step has no time limit, since it may have to copy the whole ledger. A store that has stopped
 # working on its step is given up after a few reports that say so, and one that is stuck in it is

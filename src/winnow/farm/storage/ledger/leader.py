@@ -28,6 +28,7 @@ import msgspec
 from msgspec import structs
 
 from winnow.farm.config import StoreAddress
+from winnow.farm.runtime.tasks import never_ending
 from winnow.farm.storage.access.calls import Batch, Caller, LedgerCall, Reply
 from winnow.farm.storage.access.interface import (
     MAX_APPEND_BYTES,
@@ -48,7 +49,6 @@ from winnow.farm.storage.ledger.follower import (
 from winnow.farm.storage.ledger.greeter import Greeter
 from winnow.farm.storage.ledger.watchdog import pulse
 from winnow.farm.storage.ledger.witnesses import WentBackError
-from winnow.farm.tasks import never_ending
 
 # A leader that has nothing to commit proves this often that a quorum still agrees with it.
 CONFIRM_EVERY_S = 0.5

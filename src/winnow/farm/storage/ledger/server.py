@@ -11,13 +11,13 @@ from typing import Any
 from urllib.parse import quote
 
 from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
-from winnow.farm.machines.gatekeeper import issuer_of
-from winnow.farm.service import MemoryFiles
+from winnow.farm.runtime.service import MemoryFiles
 from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON, LOGIN_S
 from winnow.farm.storage.access.calls import PROTOCOL
 from winnow.farm.storage.access.interface import MAX_APPEND_BYTES
 from winnow.farm.storage.ledger.watchdog import child
+from winnow.farm.storage.machines.gatekeeper import issuer_of
 from winnow.trace.errors import BadInputError
 
 MAX_MESSAGE_BYTES = 4 * MAX_APPEND_BYTES

@@ -18,8 +18,9 @@ import msgspec
 from aiohttp import web
 
 from winnow.farm.config import Access, StoreAddress, StoreConfig, load_config
-from winnow.farm.operate.ports import require_free
-from winnow.farm.service import tls_context, until_signalled
+from winnow.farm.runtime.ports import require_free
+from winnow.farm.runtime.service import tls_context, until_signalled
+from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.calls import (
     OTHER_RELEASE,
     PROTOCOL,
@@ -48,7 +49,6 @@ from winnow.farm.storage.ledger.greeter import Hello
 from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.voter import Voter
 from winnow.farm.storage.ledger.watchdog import Watchdog
-from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 
 Body = TypeVar("Body")

@@ -21,6 +21,7 @@ from functools import partial
 from msgspec import structs
 
 from winnow.farm.config import StoreAddress
+from winnow.farm.runtime.tasks import never_ending, start_watched, stop
 from winnow.farm.storage.access.calls import (
     OTHER_RELEASE,
     Batch,
@@ -50,7 +51,6 @@ from winnow.farm.storage.ledger.place import StorePlace
 from winnow.farm.storage.ledger.quorum import obstacle, why_not_admitted
 from winnow.farm.storage.ledger.watchdog import pulse
 from winnow.farm.storage.ledger.witnesses import WentBackError
-from winnow.farm.tasks import never_ending, start_watched, stop
 
 LOOK_EVERY_S = 0.2
 RETURN_S = 4.0

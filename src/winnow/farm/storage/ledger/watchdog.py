@@ -29,7 +29,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import TypeVar
 
-from winnow.farm.service import BAD_INPUT_STATUS, exit_on_bad_input
+from winnow.farm.runtime.service import BAD_INPUT_STATUS, exit_on_bad_input
 
 STUCK_S = 30
 STOP_S = 10

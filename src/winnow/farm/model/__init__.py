@@ -1,0 +1,1 @@
+"""The records and names that every part of the farm shares. No I/O."""

@@ -1,0 +1,199 @@
+"""Gathers what a night has tried and found from the records of its jobs and of the farm's bugs."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from winnow.farm.bugs.records import Bug
+from winnow.farm.bugs.service import Triage
+from winnow.farm.bugs.sorting import Sorter
+from winnow.farm.intake.shapes import NightReport
+from winnow.farm.model.blame import weighed
+from winnow.farm.model.jobs import Job, LeaseAccount, Span
+from winnow.farm.nights.verdict import judge_night
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.night_accounts import (
+    NIGHT_ENDED,
+    account_of,
+    cut_off,
+    merged,
+    spans_of,
+    summed,
+    without,
+)
+from winnow.farm.records.run_tally import RunTally, tally_runs
+from winnow.night.coverage import Coverage
+from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
+
+
+def report_on(
+    job: Job, coverage: Coverage, counted_failures: int, catalog: Catalog, triage: Triage
+) -> NightReport:
+    """`counted_failures` is how many failing runs the night's workers have reported."""
+    assert job.night is not None
+    sorter, is_timed = triage.sorter, job.night.is_timed
+    found = dict.fromkeys(catalog.ids_in(job.job, "minimize"), 1)
+    searches = [*filter(None, map(catalog.get, sorter.searched_among(found)))]
+    found |= {it.job: 0 for it in searches if it.rules_out}
+    found |= {it.like.job: it.count - it.listed for it in triage.packed.classes_of(job.job)}
+    times = Counter[str]()
+    for failure, count in found.items():
+        if bug_id := sorter.bug_of(failure):
+            times[bug_id] += count
+    known = _as_news_to(job, sorter.bugs(job.submitted_unix_s), catalog)
+    runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
+    account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
+    outcomes = _outcomes_of(account, coverage, tally)
+    counted_failures = max(counted_failures, account.outcomes.runs.get(Reason.VIOLATION, 0))
+    spent_s = account.spent_s if is_timed else 0.0
+    # A night that an earlier release led from start to end has this time only in its book.
+    judged_s = (
+        account.judged_s if account.outcomes.total else coverage.fuzzing_s * bool(coverage.runs)
+    )
+    at_work = merged([*account.spans, *without(spans_of(searches), account.stalls)])
+    lost = sum(it.outcomes.runs.get(Reason.WORKER_LOST, 0) for it in job.night.leases.values())
+    report = NightReport(
+        job,
+        coverage,
+        [(bug, times[bug.bug]) for bug in _bugs_of(job, known, times, sorter)],
+        unsettled=sum(
+            len(catalog.records({"part_of": job.job, "kind": "minimize", "state": state}, None, -1))
+            for state in ("queued", "running")
+        ),
+        setbacks=list(account.setbacks.items()),
+        failing_runs=outcomes.count("violated"),
+        clean_runs=outcomes.count("clean"),
+        unjudged_runs=tally.unjudged,
+        lost_reports=lost + sum(it.lost_reports for it in runs) if is_timed else 0,
+        unlike_any=tuple(sorted(sorter.unlike_any_result(found))),
+        # Each of these is a lower bound. The difference of the counts also covers a lost pack.
+        missing_failures=max(
+            sum(not catalog.starting_with(trace, "trace") for trace in job.night.unsaved),
+            counted_failures - catalog.count_failures_in(job),
+            sum(map(catalog.lacks_a_finding, [job, *runs])),
+        ),
+        idle_s=_idle_s(job.submitted_unix_s, job.night.fuzz_until_unix_s, at_work),
+        outcomes=outcomes,
+        spent_s=round(spent_s, 1),
+        judged_s=round(min(judged_s, spent_s), 1),
+        faults=account.faults,
+    )
+    if job.is_open:
+        return report
+    if job.verdict:
+        return replace(report, verdict=job.verdict)
+    # `--fail-on new` overlooks all of an entry that was never fixed, whether or not it is muted.
+    counted = (bug for bug, _ in report.bugs if report.terms.fail_on == "any" or bug.fixed_build)
+    unmeant = {bug.bug: jobs[0] for bug in counted if (jobs := sorter.beyond_mute(bug))}
+    by_looks = sorter.taken_only_for({bug.bug for bug, _ in report.bugs if bug.muted}, found)
+    # An unsorted entry counts unless only muted bugs explain each of its failures of this night.
+    unexcused = {sorter.bug_of(each) for each in found.keys() - by_looks}
+    bugs = [
+        (bug, runs)
+        for bug, runs in report.bugs
+        if bug.state != "unsorted" or not runs or bug.bug in unexcused
+    ]
+    muted_by_looks = sum(found[each] for each in by_looks)
+    verdict = judge_night(replace(report, bugs=bugs), known, unmeant, muted_by_looks)
+    return replace(report, verdict=verdict)
+
+
+def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
+    """The bugs of a night's project that have been open since it began, or have grown since their
+    replays, and of which nothing has shown whether its build has them.
+    """
+    assert night.night is not None
+    present, absent = {*map(sorter.resolve, night.night.terms.present)}, {*night.night.terms.absent}
+
+    def is_undecided(bug: Bug) -> bool:
+        was_open = bug.state != "fixed" or (bug.fixed_unix_s or 0) > night.submitted_unix_s
+        is_ours = bug.state != "unsorted" and bug.is_of(night.target)
+        is_due = is_ours and (was_open or bug.bug in absent)
+        is_told = bug.bug in present or absent.issuperset(bug.parts)
+        return is_due and not is_told and not sorter.was_seen_in(bug.bug, night.build)
+
+    undecided = filter(is_undecided, sorter.bugs(0.0))
+    return tuple(sorted(it for bug in undecided for it in (bug.bug, *bug.merged)))
+
+
+def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]:
+    """Marks a bug as new if the night before could not yet tell that it was one: it had no result
+    then, or was still taken for part of another bug. Nor has a night told of any that was still
+    under way when this one began, as when a killed command is retried under another key.
+    """
+    began_unix_s = night.submitted_unix_s
+    nights = [it for it in catalog.nights() if it.project == night.project and it.job != night.job]
+    overlapping = (it for it in nights if it.is_open or (it.ended_unix_s or 0) > began_unix_s)
+    since_unix_s = min(it.submitted_unix_s for it in (night, *overlapping))
+    ends: list[float] = []  # back to the last night that ran its course, and so told of its bugs
+    told_unix_s = -math.inf
+    for other in nights:
+        if (end := other.ended_unix_s or math.inf) <= began_unix_s:
+            ends.append(end)
+            if other.state == "done":
+                told_unix_s = end
+                break
+
+    def is_unreported(bug: Bug) -> bool:
+        was_unsorted = any(bug.first_unix_s <= end < (bug.listed_unix_s or 0) for end in ends)
+        was_hidden = told_unix_s < (bug.split_unix_s or -math.inf)
+        is_untold = max(since_unix_s, told_unix_s) <= bug.first_unix_s
+        return bug.state == "ongoing" and (was_unsorted or was_hidden or is_untold)
+
+    return [replace(bug, state="new") if is_unreported(bug) else bug for bug in known]
+
+
+def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], sorter: Sorter) -> list[Bug]:
+    """The bugs that fuzzing found, and then the others that the build is known to have. Fuzzing
+    mostly misses those, since it steers round known bugs.
+    """
+    assert night.night is not None
+    named = (*night.night.terms.present, *(night.verdict.alarms if night.verdict else ()))
+    present, ended_unix_s = {*times, *map(sorter.resolve, named)}, night.ended_unix_s or math.inf
+
+    def is_known_in_it(bug: Bug) -> bool:
+        is_listed = bug.state != "unsorted" and (bug.listed_unix_s or 0) <= ended_unix_s
+        return is_listed and sorter.was_seen_in(bug.bug, night.build)
+
+    bugs = [bug for bug in known if bug.bug in present or is_known_in_it(bug)]
+    return sorted(bugs, key=lambda bug: bug.bug not in times)
+
+
+def _account_of(night: Job, runs: list[Job]) -> LeaseAccount:
+    """The work of a night's leases, and of those of its runs and shifts that were jobs."""
+    assert night.night is not None
+    accounts = [*night.night.leases.values()]
+    for run in runs:
+        is_under_way = bool(run.outcomes) and run.state in ("running", "cancelled")
+        accounts.append(replace(account_of(run), shifts=int(is_under_way)))
+    return summed(accounts) if night.is_open else cut_off(summed(accounts), NIGHT_ENDED)
+
+
+def _outcomes_of(account: LeaseAccount, coverage: Coverage, tally: RunTally) -> OutcomeTally:
+    outcomes = OutcomeTally()
+    outcomes.absorb(account.outcomes)
+    if not outcomes.total:
+        # The records of an earlier release have no reasons, but its totals tell these two apart.
+        outcomes.add(RunOutcome(Reason.UNEXPLAINED, coverage.why_unfinished), coverage.unfinished)
+        spoilt = RunOutcome(Reason.OVERLOADED, coverage.why_unjudged)
+        outcomes.add(
+            spoilt,
+            coverage.unjudged - coverage.unfinished,
+        )
+    # The traces that were saved say how many runs failed, whatever became of the workers' reports.
+    outcomes.runs.pop(Reason.VIOLATION, None)
+    outcomes.runs.pop(CLEAN.reason, None)
+    outcomes.add(RunOutcome(Reason.VIOLATION), tally.failing)
+    outcomes.add(CLEAN, tally.clean)
+    return weighed(outcomes, account.blame)
+
+
+def _idle_s(start_unix_s: float, end_unix_s: float, spans: Iterable[Span]) -> float:
+    """How much of the time between these two lies in none of the spans."""
+    idle_s, busy_unix_s = 0.0, start_unix_s
+    for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
+        idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)
+        busy_unix_s = max(busy_unix_s, ended_unix_s)
+    return idle_s

@@ -1,0 +1,132 @@
+"""Counts how many fuzzing runs were clean, failed, or could not be judged.
+
+The list of bugs shows these counts, since finding no bug means nothing if no run was made.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from winnow.farm.messages import complaint_in
+from winnow.farm.model.jobs import NIGHT_IS_OVER, Job
+from winnow.farm.model.teams import DEFAULT_TEAM
+from winnow.farm.records.night_accounts import summed
+from winnow.trace.outcome import Reason
+
+if TYPE_CHECKING:
+    from winnow.farm.records.catalog import Catalog
+
+MOST_REASONS = 5
+
+
+class Setback(Struct, frozen=True):
+    """A count of the fuzzing runs that could not be judged as passing or failing, for one same
+    reason.
+    """
+
+    runs: int
+    target: str
+    reason: str
+    job: str  # one of them
+
+
+class RunTally(Struct, frozen=True):
+    clean: int = 0
+    failing: int = 0
+    open: int = 0
+    unjudged: int = 0  # failed or cancelled, so they say nothing about the controller
+    setbacks: tuple[Setback, ...] = ()  # the commonest
+
+    def warning(self) -> str:
+        """A sentence that says why a lack of new bugs would prove little. Empty if all is well."""
+        ended = self.clean + self.failing + self.unjudged
+        if self.unjudged:
+            return f"{self.unjudged:,} of {ended:,} fuzzing runs came to no verdict."
+        if not ended:
+            return f"No fuzzing run has {'ended yet' if self.open else 'been made in this time'}."
+        return ""
+
+
+def tally_since(catalog: "Catalog", since_unix_s: float, team: str = DEFAULT_TEAM) -> RunTally:
+    """Counts the clean, failing and unjudged runs of fuzzing jobs that ended after that time or go
+    on.
+    """
+    return tally_runs(catalog, (it for it in catalog.runs_since(since_unix_s) if it.team == team))
+
+
+def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
+    """Counts the clean, failing, unfinished and unjudged runs of these fuzzing jobs.
+
+    Failing runs are counted by the traces that were saved, and clean runs by what workers reported.
+    A crash can lose a worker's report after its trace was saved, and the job is then run again. So
+    a job's own record does not tell whether it has ever failed.
+    """
+    # A campaign makes one run, unless an earlier release made it a shift of a night.
+    timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
+    counts: Counter[str] = Counter()
+    alike: dict[tuple[str, str], list[Job]] = {}
+    uncounted: dict[str, list[Job]] = {}  # by night, the shifts that an earlier release ended
+    setbacks: list[Setback] = []
+    for run in campaigns:
+        failures = catalog.count_found_by(run.job)
+        if run.night:
+            counts.update(failing=failures + run.night.packed)
+            for account in run.night.leases.values():
+                runs = account.outcomes
+                others = runs.total - runs.count("clean") - runs.runs.get(Reason.VIOLATION, 0)
+                counts.update(clean=runs.count("clean"), open=account.shifts * run.is_open)
+                counts["unjudged"] += max(others, sum(account.setbacks.values()))
+            setbacks += _setbacks_of(run)
+            continue
+        if run.part_of in timed:
+            counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
+            if run.state == "done" and catalog.lacks_field(run.job, "clean_runs"):
+                uncounted.setdefault(run.part_of, []).append(run)
+        elif failures or run.state == "done":
+            counts["failing" if failures or run.invariant else "clean"] += 1
+            continue
+        if run.is_open:
+            counts["open"] += 1
+        elif run.state != "done" and run.reason != NIGHT_IS_OVER:
+            counts["unjudged"] += run.part_of not in timed or not run.unjudged_runs
+            # Reasons are compared by their last line, which is usually the controller's error.
+            last_line = run.reason.strip().rpartition("\n")[2]
+            alike.setdefault((run.target, last_line), []).append(run)
+    for night, shifts in uncounted.items():
+        counts["clean"] += _least_clean_runs(catalog, night, shifts)
+    for first, *others_alike in alike.values():
+        reason = first.reason or first.state
+        setbacks.append(Setback(1 + len(others_alike), first.target, reason, first.job))
+    commonest = tuple(sorted(setbacks, key=lambda each: -each.runs)[:MOST_REASONS])
+    return RunTally(
+        counts["clean"], counts["failing"], counts["open"], counts["unjudged"], commonest
+    )
+
+
+def _setbacks_of(night: Job) -> list[Setback]:
+    assert night.night is not None
+    account = summed([*night.night.leases.values()])
+    reasons = Counter(account.setbacks)
+    if complaint := complaint_in(account.outcomes):
+        at_fault = account.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
+        reasons[complaint] += account.outcomes.count("unknown") + at_fault
+    return [Setback(runs, night.target, reason, night.job) for reason, runs in reasons.items()]
+
+
+def _least_clean_runs(catalog: "Catalog", night_id: str, uncounted: list[Job]) -> int:
+    """How many clean runs these shifts of one night must have made, though they did not say.
+
+    They handed in each failure before they reported their runs. So the night's runs that nothing
+    else accounts for were clean. That is of no help for only a part of the night.
+    """
+    job, shifts = catalog.get(night_id), list(catalog.jobs(part_of=night_id, kind="campaign"))
+    earlier = sum(it.state == "done" and catalog.lacks_field(it.job, "clean_runs") for it in shifts)
+    if job is None or job.night is None or len(uncounted) < earlier:
+        return sum(not shift.invariant for shift in uncounted)
+    accounted = 0
+    for shift in shifts:
+        failures = max(catalog.count_found_by(shift.job), bool(shift.invariant))
+        accounted += failures + shift.clean_runs + shift.unjudged_runs
+    return max(job.night.runs - accounted, 0)

@@ -1,0 +1,1 @@
+"""What the programs of all nodes need: tasks, signals, ports and bounded checks."""

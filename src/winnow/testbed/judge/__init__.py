@@ -1,0 +1,1 @@
+"""Runs the code with which a target judges a build, apart from that build."""

@@ -1,0 +1,1 @@
+"""Connects the emulated OpenFlow switches to the replicas."""

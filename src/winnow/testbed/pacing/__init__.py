@@ -1,0 +1,1 @@
+"""Decides how fast each process's clock runs, and how much time may be skipped at once."""

@@ -1,0 +1,1 @@
+"""What the testbed needs of Linux: namespaces, netlink, ports, and one loop for all sockets."""

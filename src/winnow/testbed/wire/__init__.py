@@ -1,0 +1,1 @@
+"""Carries messages. Each passes through `exchange.py`, which records it and asks the gate."""

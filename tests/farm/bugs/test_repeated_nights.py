@@ -1,0 +1,134 @@
+"""A night's command that is killed and run again gives the answer of one that was not."""
+
+import math
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.standin import standin_trace
+from tests.farm.bugs.failures import failure
+from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
+from tests.farm.simulation.test_setbacks import PLANTED
+from winnow.cli.farm.night import _terms
+from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.client import Client
+from winnow.farm.model.jobs import NightTerms
+from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
+from winnow.trace.targets.target import Target
+
+# ruff: noqa: F811
+
+
+def _run_the_command(project: Project, target: Target) -> str:
+    known = KnownBugs(project.client, target, "key", night_to_rejoin(project.client, "key"))
+    return project.start(target, _terms("any", [], known.recheck(math.inf)), "key")
+
+
+def _end_after_a_run(project: Project, night: str) -> None:
+    project.save(failure("run", None, part_of=night, submitted_by=f"campaign {night}"))
+    project.end(night)
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_repeated_command_closes_no_bug_of_a_newer_build(
+    project: Project, has_ended: bool
+) -> None:
+    night = _run_the_command(project, tonight := build("v1"))
+    if has_ended:
+        _end_after_a_run(project, night)
+    job = project.fail(build("v2", "a1"), "a1")
+    assert _run_the_command(project, tonight) == night
+    assert project.bug(job).state == "new"
+    assert has_ended or is_clean(project.end(night))
+
+
+@pytest.mark.parametrize(("has_ended", "state"), [(False, "fixed"), (True, "came-back")])
+def test_a_repeated_command_takes_a_fix_back_only_once_its_night_has_ended(
+    project: Project, has_ended: bool, state: str
+) -> None:
+    job = project.fail(tonight := build("v1", "a1"), "a1")
+    night = _run_the_command(project, tonight)
+    if has_ended:
+        _end_after_a_run(project, night)
+    project.note_check(job, "fixed", build("v2"))
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == state
+
+
+def test_a_repeated_command_makes_no_fix_of_an_earlier_check_of_its_build(project: Project) -> None:
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v1")))
+    job = project.fail(newer := build("v2", "a1"), "a1")
+    project.night(newer)
+    project.note_check(job, "fixed", tonight)
+    assert project.bug(job).state == "new"
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == "new"
+
+
+@pytest.mark.parametrize(("back_in", "state"), [("v1", "fixed"), ("v3", "came-back")])
+def test_a_repeated_command_closes_a_bug_again_only_if_no_newer_build_has_it(
+    project: Project, back_in: str, state: str
+) -> None:
+    job = project.fail(old := build("v1", "a1"), "a1")
+    project.night(old)
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v2")))
+    project.night(build(back_in, "a1"))
+    assert project.bug(job).state == "came-back"
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == state
+
+
+def test_a_repeated_command_closes_no_later_bug_of_a_build_that_was_fuzzed_before_its_own(
+    project: Project,
+) -> None:
+    project.night(branch := build("v2", "a1"))
+    _end_after_a_run(project, _run_the_command(project, tonight := build("v1")))
+    project.night(branch)
+    job = project.fail(branch, "a1")
+    _run_the_command(project, tonight)
+    assert project.bug(job).state == "new"
+
+
+def test_a_command_whose_first_night_made_no_run_records_fixes(project: Project) -> None:
+    project.end(first := _run_the_command(project, tonight := build("v2")))
+    job = project.fail(build("v1", "a1"), "a1")
+    second = _run_the_command(project, tonight)
+    assert second != first and project.bug(job).state == "fixed"
+    assert night_to_rejoin(project.client, "key") == project.client.status(second)
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_bug_is_new_to_a_night_that_began_while_the_one_that_found_it_was_under_way(
+    project: Project, is_older: bool
+) -> None:
+    tonight = build("v1", "a1")
+    if is_older:
+        project.fail(tonight, "a1")
+    project.start(tonight, NightTerms("new"), "monday")
+    project.fail(tonight, "a1")
+    retry = project.start(tonight, NightTerms("new"), "tuesday")
+    assert is_clean(project.end(retry)) == is_older
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the farm notes no reader")
+def test_a_bug_is_new_to_a_retry_if_no_command_has_read_the_verdict_of_its_first_night(
+    project: Project,
+) -> None:
+    first = project.client.status(project.start(tonight := build("v1", "a1"), NightTerms("new")))
+    project.fail(tonight, "a1")
+    project.save(replace(first, state="done", version=first.version + 1, ended_unix_s=time.time()))
+    assert project.night(tonight, "new").alarms
+
+
+def test_a_repeated_command_asks_again_for_the_replays_that_it_gave_up(project: Project) -> None:
+    client = project.client
+    stored = client.store_build(build("v1"), "replays")
+    data = standin_trace(PLANTED, "look", "run")
+    trace = Client([project.url], "a").submit(data, minimize=False).trace
+    request = ReplayRequest(trace, 1, stored)
+    hurried = FarmReplays(client, "key", deadline_s=-math.inf)
+    assert hurried._ended(hurried._start(request)).state == "cancelled"
+    second, third = (FarmReplays(client, "key")._start(request) for _ in range(2))
+    assert second.is_open and third.job == second.job
