@@ -252,3 +252,36 @@ def test_clearing_the_cache_loses_no_build(tmp_path: Path, monkeypatch: pytest.M
     shutil.rmtree(tmp_path / "cache")
     for bundle in (already_cached, new):
         assert blob_id(bundles.require_archive(bundle)) == bundle.blob_id
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        'bundle = "."',
+        'files = ["."]',
+        'files = ["**/*", ".git/config"]\n[judge]\nfiles = ["."]',
+        'prepare = ["cat", "{here}/.git/config", "{here}/settings"]',
+    ],
+)
+def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
+    tmp_path: Path, keys: str
+) -> None:
+    (project := tmp_path / "project").mkdir()
+    layout = """mkdir -p .git vendor/lib/.git submodule; echo kept > .gitignore
+        echo token | tee .git/config vendor/lib/.git/config submodule/.git
+        ln -s .git/config settings; ln -s vendor/lib/.git history"""
+    subprocess.run(["sh", "-ec", layout], cwd=project, check=True)
+    (project / "target.toml").write_text(f'command = ["cat", "{{here}}/.gitignore"]\n{keys}')
+    target = load_target(project)
+    carried = b"".join(each.content for each in target.files)
+    for bundle in target.bundles:
+        carried += zstandard.open(bundles.archive_of(bundle)).read()
+    assert b"kept" in carried and b"token" not in carried
+    assert {*target.judge_files} <= {each.path for each in target.files}
+
+
+def test_a_git_folder_is_refused_as_a_bundle(tmp_path: Path) -> None:
+    (tmp_path / ".git").mkdir()
+    (tmp_path / "dist").symlink_to(".git")
+    with pytest.raises(BadInputError, match=r"no trace may carry \.git"):
+        _bundle_of(tmp_path)

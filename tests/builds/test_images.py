@@ -149,6 +149,14 @@ def test_layers_merge_as_in_a_container_and_write_nothing_outside(tmp_path: Path
     assert not (tmp_path / "x").exists()
 
 
+def test_a_checkout_in_an_image_loses_its_git(tmp_path: Path) -> None:
+    files = saved_image({"app/main": b"1", "app/.git/config": b"token", "app/lib/.git": b"2"})
+    (tmp_path / "image.tar").write_bytes(tar_of(files))
+    bundle, root = pack_image(tmp_path / "image.tar"), tmp_path / "root"
+    archive.unpack(bundles.archive_of(bundle), root, bundle.unpacked_bytes)
+    assert {path.name for path in root.rglob("*")} == {"app", "main", "lib"}
+
+
 @pytest.mark.parametrize(
     ("written", "whole"),
     [

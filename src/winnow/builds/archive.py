@@ -21,6 +21,10 @@ from winnow.trace.errors import BadInputError
 # many of them an archive can hold.
 MEMBER_BYTES = 4096
 
+# A checkout's folder or file of this name holds its whole history, and often a token to push with.
+# Traces are passed around and published, so no build has it, at any depth.
+GIT = ".git"
+
 # Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
 _HEADER_BYTES = 2**15
 _COPY_BYTES = 2**20
@@ -30,14 +34,23 @@ _DAMAGE = (tarfile.TarError, zstandard.ZstdError, ValueError, OverflowError, Rec
 _REFUSALS = (errno.EEXIST, errno.ENAMETOOLONG, errno.EMLINK, errno.EILSEQ, errno.EINVAL)
 
 
-def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
-    """Yields all files, links and folders below a folder in a fixed order, parents first."""
+def members_of(folder: Path, *, with_git: bool = False) -> Iterator[os.DirEntry[str]]:
+    """Yields the files, links and folders below a folder in a fixed order, parents first."""
     for entry in sorted(os.scandir(folder), key=lambda each: each.name):
+        if entry.name == GIT and not with_git:
+            continue
         if entry.is_dir(follow_symlinks=False):
             yield entry
-            yield from members_of(Path(entry.path))
+            yield from members_of(Path(entry.path), with_git=with_git)
         elif entry.is_symlink() or entry.is_file():
             yield entry
+
+
+def is_gits(path: Path, top: Path) -> bool:
+    """Whether a path from the folder `top` leads into a `.git`, by its own name or by a link."""
+    real = real_path(path)
+    below_top = real.relative_to(os.path.commonpath((real, real_path(top))))
+    return GIT in (*path.relative_to(top).parts, *below_top.parts)
 
 
 def inner_destination(link: Path, folder: Path) -> str | None:
@@ -76,7 +89,7 @@ def pack(folder: Path, archive: Path, *, is_exact: bool = False) -> int:
 
     The same folder always gives the same archive. The files' times are kept, because Python and the
     JVM distrust their caches without them. An archive that `is_exact` never leaves its machine, and
-    also keeps permissions, fractions of seconds and links just as they are.
+    also keeps permissions, fractions of seconds, links and any `.git` just as they are.
     """
     unpacked_bytes = 0
     compressor = zstandard.ZstdCompressor(
@@ -86,7 +99,7 @@ def pack(folder: Path, archive: Path, *, is_exact: bool = False) -> int:
         compressor.stream_writer(archive.open("wb")) as stream,
         tarfile.open(fileobj=stream, mode="w|", bufsize=_COPY_BYTES) as tar,
     ):
-        for entry in members_of(folder):
+        for entry in members_of(folder, with_git=is_exact):
             member = tar.gettarinfo(entry.path, os.path.relpath(entry.path, folder))
             member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
             if is_exact:

@@ -13,7 +13,7 @@ from pathlib import Path, PurePosixPath
 
 import zstandard
 
-from winnow.builds.archive import MEMBER_BYTES
+from winnow.builds.archive import GIT, MEMBER_BYTES
 
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 # All runs share a bundle, so all may read its files. This file of it lists the private and sticky
@@ -124,5 +124,6 @@ class MergedLayers:
 
 def _below(folder: _Node, prefix: str) -> Iterator[tuple[str, _Node]]:
     for name, node in sorted(folder.children.items()):
-        yield prefix + name, node
-        yield from _below(node, f"{prefix}{name}/")
+        if name != GIT:  # which `COPY . .` brings into an image
+            yield prefix + name, node
+            yield from _below(node, f"{prefix}{name}/")

@@ -151,7 +151,6 @@ def settings_of(path: Path) -> ImageSettings:
 def pack_image(path: Path) -> Bundle:
     """Makes a bundle of an image's files. That is done once for each image on a machine."""
     with _opened(path) as image:
-        state = hashlib.sha256(
-            b"image with modes " + msgspec.json.encode(image.config.rootfs)
-        ).hexdigest()
+        layers = msgspec.json.encode(image.config.rootfs)
+        state = hashlib.sha256(b"image with modes and no .git " + layers).hexdigest()
         return packed_once(state, image.pack)

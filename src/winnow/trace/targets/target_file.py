@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 from msgspec import Struct, field, structs
 
+from winnow.builds.archive import GIT, is_gits
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
 from winnow.builds.working_trees import working_tree_of
@@ -234,11 +235,12 @@ def _target_of(document: _Document, path: Path) -> Target:
     )
     check_target(target)
     paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
-    of_judge = sorted({*_listed_files(document.judge.files, folder, ("judge",))})
+    of_judge = {*_listed_files(document.judge.files, folder, ("judge",))}
     paths.update(_mentioned_files(target, folder), of_judge)
     paths.update(_listed_files(tuple(mounted_files(target, folder)), folder))
-    judge_files = tuple(each.relative_to(folder).as_posix() for each in of_judge)
-    return structs.replace(target, files=_pack(sorted(paths), folder), judge_files=judge_files)
+    kept = sorted(path for path in paths if not is_gits(path, folder))
+    judge_files = tuple(each.relative_to(folder).as_posix() for each in kept if each in of_judge)
+    return structs.replace(target, files=_pack(kept, folder), judge_files=judge_files)
 
 
 def _process_of(
@@ -260,6 +262,8 @@ def _process_of(
 def _packed(folder: Path, targets_folder: Path) -> Bundle:
     if not folder.is_dir():
         raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
+    if is_gits(folder.resolve(), Path("/")) and not is_gits(targets_folder.resolve(), Path("/")):
+        raise FlawError(("bundle",), f"no trace may carry {GIT} (name another folder)")
     try:
         tree = working_tree_of(targets_folder.resolve())
         if link := tree and next(links_into(tree, folder.resolve()), None):
@@ -380,8 +384,7 @@ def _listed_files(globs: tuple[str, ...], folder: Path, table: Keys = ()) -> Ite
             raise FlawError(keys, f'no file matches "{pattern}" in {folder} (mend or remove it)')
         for match in matches:
             for path in _all_under(match) if match.is_dir() else [match]:
-                is_clutter = {"__pycache__", ".git"}.intersection(path.relative_to(folder).parts)
-                if path.is_file() and not is_clutter:
+                if path.is_file() and "__pycache__" not in path.relative_to(folder).parts:
                     yield path
 
 
