@@ -43,8 +43,9 @@ def demo(
 
     # A small replay mostly waits for the controller's timers, so a core can take two.
     workers = min(2 * len(os.sched_getaffinity(0)), MOST_WORKERS)
-    with tempfile.TemporaryDirectory(prefix="winnow-demo-") as farm, interrupted_by_sigterm():
-        shell = _Shell()
+    farm = tempfile.mkdtemp(prefix="winnow-demo-")
+    with _sweeper_of(farm) as sweeper, interrupted_by_sigterm():
+        shell = _Shell(sweeper)
         try:
             shell.step(f"Starting six stores, three coordinators and {workers} workers")
             up = shell.run("up", "--dir", farm, "--workers", workers, "--detach")
@@ -58,7 +59,6 @@ def demo(
             listing = shell.text("bugs")
         finally:
             shell.step("Stopping the farm")
-            shell.text("down", "--dir", farm)
     if not bugs:
         raise CommandError("no failure was certified in time", Status.NOT_CERTIFIED)
     story = shell.text("show", pages[0].with_suffix(".trace"))
@@ -67,10 +67,22 @@ def demo(
     finish(text, {"bugs": bugs, "pages": [str(page.resolve()) for page in pages]})
 
 
+def _sweeper_of(farm: str) -> subprocess.Popen[bytes]:
+    """A process that stops the farm and removes its folder once its input is closed.
+
+    That also happens if the demo is killed, and no signal from the terminal reaches it.
+    """
+    command = [sys.executable, "-m", "winnow.farm.operate.sweeper", farm]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True)
+
+
 class _Shell:
     """Runs `winnow` commands as a user would, and shows each on stderr."""
 
-    def __init__(self) -> None:
+    def __init__(self, sweeper: subprocess.Popen[bytes]) -> None:
+        assert sweeper.stdin is not None
+        # Each command keeps the sweeper's input open, so that none starts a node behind its back.
+        self._held = [sweeper.stdin.fileno()]
         self.env = dict(os.environ)
         self._began_s = time.monotonic()
 
@@ -87,7 +99,9 @@ class _Shell:
 
     def text(self, *words: object) -> str:
         command = [sys.executable, "-m", "winnow", *map(str, words)]
-        done = subprocess.run(command, env=self.env, capture_output=True, text=True)
+        done = subprocess.run(
+            command, env=self.env, capture_output=True, text=True, pass_fds=self._held
+        )
         if done.returncode not in (Status.DONE, Status.VIOLATION):
             raise CommandError(done.stderr.strip(), Status.REFUSED)
         return done.stdout
