@@ -2,6 +2,7 @@ import json
 import os
 import stat
 from copy import deepcopy
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,19 @@ def test_a_farm_that_is_just_starting_keeps_its_ports_though_all_are_claimed(
         (claim := ports.claims_folder() / str(first_port)).symlink_to(tmp_path)
         os.utime(claim, (1, 1), follow_symlinks=False)
     claimed = [ports.claim_block(tmp_path) for _ in range(80)]
+    assert len(set(claimed)) == len(claimed)
+
+
+def test_farms_that_start_together_get_other_ports_whatever_their_temporary_folders(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(ports, "BLOCKS", range(9_000, 9_500, ports.BLOCK_SIZE))
+    claimed = []
+    with ExitStack() as starting:
+        for number in range(8):
+            (own := tmp_path / str(number)).mkdir()
+            monkeypatch.setattr("tempfile.tempdir", str(own))
+            claimed.append(ports.claim_block(own, starting))
     assert len(set(claimed)) == len(claimed)
 
 

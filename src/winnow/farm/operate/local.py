@@ -93,6 +93,7 @@ class LocalFarm:
         self.folder = folder.resolve()
         self.config_folder = self.folder / "config"
         self._children: list[subprocess.Popen[bytes]] = []
+        self._starting = contextlib.ExitStack()  # keeps other farms off the ports of a new one
 
     @property
     def exists(self) -> bool:
@@ -146,7 +147,7 @@ class LocalFarm:
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
             hosts, port = (
                 (configure.LOOPBACK,) * coordinators,
-                ports.claim_block(self.config_folder),
+                ports.claim_block(self.config_folder, self._starting),
             )
             farm = configure.new_farm((configure.LOOPBACK,) * stores, hosts, port, tls)
             farm.coordinator.trust_one_machine = True
@@ -249,6 +250,7 @@ class LocalFarm:
     def stop(self) -> None:
         """Stops every node. The stores go last, so that the others can save what they hold."""
         with self._locked():
+            self._starting.close()
             nodes = self.nodes()
             for role in ("worker", "coordinator", "store"):
                 self._stop([node for node in nodes if node.role == role])

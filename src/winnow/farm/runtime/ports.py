@@ -5,6 +5,7 @@ import os
 import random
 import socket
 import tempfile
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.farm.config import StoreAddress
@@ -24,12 +25,15 @@ def claims_folder() -> Path:
     return folder
 
 
-def claim_block(config_folder: Path) -> int:
+def claim_block(config_folder: Path, starting: ExitStack | None = None) -> int:
     """Reserves BLOCK_SIZE free ports for as long as the folder exists, and gives the first.
 
     A farm that is down listens on nothing, yet must come back at the same URL. So each block is
     marked as taken by a symbolic link to its farm's folder. If all are taken, the oldest claim on
     which nothing listens gives way, since a new one may be of a farm that is just starting.
+
+    Another user, or a command with another temporary folder, sees none of those links. So the
+    kernel holds the block too, until `starting` is closed. By then the farm must be listening.
     """
     claims = claims_folder()
     ephemeral = ephemeral_ports()
@@ -43,10 +47,15 @@ def claim_block(config_folder: Path) -> int:
     # Not `random.sample`: tests seed that, and would then all choose the same block.
     blocks = random.SystemRandom().sample(BLOCKS, len(BLOCKS))
     with locked(claims, fcntl.LOCK_EX):
-        for first_port in filter(_block_is_free, sorted(blocks, key=risk_of)):
-            (claims / str(first_port)).unlink(missing_ok=True)
-            (claims / str(first_port)).symlink_to(config_folder.absolute())
-            return first_port
+        for first_port in sorted(blocks, key=risk_of):
+            if guard := _guard_if_free(first_port):
+                if starting is None:
+                    guard.close()
+                else:
+                    starting.enter_context(guard)
+                (claims / str(first_port)).unlink(missing_ok=True)
+                (claims / str(first_port)).symlink_to(config_folder.absolute())
+                return first_port
     raise BadInputError(f"there are no free ports from {BLOCKS.start} to {BLOCKS.stop}")
 
 
@@ -62,13 +71,16 @@ def require_free(host: str, store: StoreAddress) -> None:
             ) from error
 
 
-def _block_is_free(first_port: int) -> bool:
-    try:
+def _guard_if_free(first_port: int) -> socket.socket | None:
+    """Binds the block's first UDP port, which only one process can have and no node needs."""
+    guard = socket.socket(type=socket.SOCK_DGRAM)
+    with suppress(OSError):
+        guard.bind(("127.0.0.1", first_port))
         for port in range(first_port, first_port + BLOCK_SIZE):
             _bind("127.0.0.1", port)
-    except OSError:
-        return False
-    return True
+        return guard
+    guard.close()
+    return None
 
 
 def _bind(host: str, port: int) -> None:
