@@ -222,6 +222,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A farm on a full bucket said that it accepted work](bugs/a-full-bucket-raised-no-alarm.md)
 - [A test's paused bucket still answered](bugs/a-paused-bucket-still-answered.md)
 - [A new farm with workers counted as used](bugs/a-new-farm-with-workers-counted-as-used.md)
+- [More urgent jobs than workers stopped each other for ever](bugs/urgent-jobs-stopped-each-other.md)
 - [A control run that is stopped for another job costs the verdict](bugs/a-stopped-control-run-costs-the-verdict.md)
 - [An urgent campaign waited behind replays](bugs/an-urgent-campaign-waited-behind-replays.md)
 - [The check of an urgent campaign's run stopped replays in a loop](bugs/a-check-stopped-replays-in-a-loop.md)

@@ -20,4 +20,6 @@ A shortage of CPU looks much the same from outside. On four workers whose cores 
 
 **Since then.** [Every stopped replay counts again](a-fourth-hung-replay-was-not-counted.md).
 
+**Less patience was tried.** With a limit of 28 s, or a quarter more than the slowest task so far, a hung task is moved after 28 s in place of 60. But a healthy task of 50 s after others of 20 s is then begun three times, and its search takes 140 s in place of 83. Slow tasks are far commoner than hung ones, so this was not kept. It is in `bench/alternatives/less-patient-scheduling.patch`. Running a second copy beside the first would cost no time, and has not been tried.
+
 **Test.** `tests/farm/simulation/test_stuck_tasks.py`.

@@ -144,6 +144,28 @@ def test_urgent_jobs_take_nothing_from_another_team_and_starve_no_job_of_their_o
     world.run(story())
 
 
+@pytest.mark.parametrize(("cores", "jobs", "replay_s"), [(0, 4, 20), (2, 8, 4)])
+def test_more_urgent_jobs_than_workers_take_turns_and_starve_no_other_job(
+    cores: int, jobs: int, replay_s: float
+) -> None:
+    world, bug = World(seed=1), Bug(ENDLESS_INPUTS, ())
+
+    async def story() -> None:
+        await world.start(coordinators=2, workers=3, cores=cores)
+        (ordinary,) = await _submit_endless(world, 1, "ours", replay_s)
+        urgent = [
+            await _submit(world, bug, replay_s, Commission("ours", "urgent")) for _ in range(jobs)
+        ]
+        await asyncio.sleep(20 * replay_s)
+        # Each urgent job is due 0.6 workers, which is time for twelve replays.
+        spans = world.spans()
+        for job in (ordinary, *urgent):
+            whole = [span for span in spans[job] if span[1] - span[0] >= 0.8 * replay_s]
+            assert len(whole) >= 8, spans[job]
+
+    world.run(story())
+
+
 @pytest.mark.parametrize("plans", [1, 30], ids=["on the same plan", "beside many plans"])
 @pytest.mark.parametrize("commission", [Commission("blue"), Commission("red", "urgent")])
 def test_an_urgent_campaign_or_another_teams_does_not_wait_for_all_earlier_runs(

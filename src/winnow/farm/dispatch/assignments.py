@@ -125,7 +125,7 @@ class HeldJob:
     run: JobRun
     claim: Claim
     lease: MachineLease
-    is_first_of_group: bool
+    starts_at_once: bool  # even if another job's task must be stopped for that
     started_s: float  # when its latest replay started, or else when this coordinator took it
     assignments: dict[str, Assignment] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`

@@ -114,20 +114,21 @@ class Dispatcher:
     ) -> None:
         """Begins to give a job's tasks to workers.
 
-        The first job for a new kind of failure may have another job's task stopped, to get a worker
-        at once.
+        An urgent job, and the first for a new kind of failure, may have another job's task stopped
+        to get a worker at once.
         """
         job = run.job
         claim = self._open_claim(job)
-        claim.urgent += is_first_of_group
         held_job = self._held_jobs[job.job] = HeldJob(
             run, claim, MachineLease(claim, self._market), is_first_of_group, now_s
         )
+        held_job.starts_at_once |= held_job.is_urgent
+        claim.urgent += held_job.starts_at_once
         if run.has_begun and is_taken_over:
             held_job.interrupt(now_s)
         held_job.served_s = now_s
         self._review(held_job, now_s)
-        if is_first_of_group and isinstance(run, MinimizeRun):
+        if held_job.starts_at_once and isinstance(run, MinimizeRun):
             claim.urgent = max(claim.urgent, min(claim.waiting, 2))  # for both of its surveys
         self.place_idle(now_s)
 
@@ -351,7 +352,7 @@ class Dispatcher:
                     self._interrupt(held_job, assignment, now_s)
                 answer = assignment.task, outcome, assignment.began_s, now_s
                 held_job.untold.append(partial(assignment.run.finish, *answer))
-                if held_job.is_first_of_group and isinstance(call.outcome, Surveyed):
+                if held_job.starts_at_once and isinstance(call.outcome, Surveyed):
                     held_job.claim.urgent = 1  # it has not really started before its first replay
                 self._review(held_job, now_s)
         else:

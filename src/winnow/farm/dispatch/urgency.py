@@ -57,10 +57,9 @@ class Urgency:
             is_starving = is_due_a_task and claim.owed_s > STARVING_S * claim.share
             if is_starving and claim.waiting and not (claim.running or is_any_overdue):
                 claim.urgent = max(claim.urgent, 1)
-            if claim.group != CAMPAIGNS and held_jobs[claim.key].is_urgent:
-                claim.urgent = max(claim.urgent, claim.lacking)
-            if claim.group == CAMPAIGNS and claim.priority == "urgent":
-                # Only for whole runs, or those that are due less would stop each other in turn.
+            is_campaign = claim.group == CAMPAIGNS
+            if claim.priority == "urgent" and (is_campaign or held_jobs[claim.key].is_urgent):
+                # Only for whole tasks, or those that are due less would stop each other in turn.
                 due = int(claim.share // claim.cores) * claim.cores
                 claim.urgent = max(claim.urgent, min(claim.waiting, due - claim.running))
             if claim.urgent and claim.share:
