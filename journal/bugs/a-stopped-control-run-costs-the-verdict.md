@@ -15,4 +15,8 @@
 
 Neither was built.
 
-**Test.** `test_no_run_is_stopped_for_another_job_while_its_control_is_made` in `tests/farm/simulation/test_standstills.py`. Its second case is expected to fail.
+**The fix, later.** The second idea was wrong only because the new run was to take the old one's place. Now the unknown run stays counted, so the job can never pass, and a further run is made that can still blame the build. That happens twice at most. Before that, a worker that is told to stop gives its control 3 s to end, which is enough for the minimal controller. So a hang that comes only now and then usually keeps its verdict too, in a night's shift as well.
+
+What is left is no wrong answer: if a build seldom starts, and its long control is cut short, and its next run is clean, the campaign says that it cannot tell.
+
+**Tests.** `test_no_run_is_stopped_for_another_job_while_its_control_is_made`, `test_a_run_whose_control_was_cut_short_is_made_again_and_never_passes`, `test_a_worker_that_is_stopped_during_a_quick_control_finishes_that_first`.

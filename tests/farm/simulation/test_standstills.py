@@ -71,10 +71,7 @@ def test_a_short_campaign_is_checked_though_long_ones_hold_all_other_machines(
     world.run(story())
 
 
-@pytest.mark.parametrize(
-    "others",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("others", [1, 0])
 def test_no_run_is_stopped_for_another_job_while_its_control_is_made(
     fuzzing: list[Task], monkeypatch: pytest.MonkeyPatch, others: int
 ) -> None:
@@ -97,6 +94,31 @@ def test_no_run_is_stopped_for_another_job_while_its_control_is_made(
         await world.until(lambda: world.job(short).state == "done", within_s=60)
         await asyncio.sleep(5)
         assert all(world.job(each).is_open for each in controlled)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize(("later_runs", "status"), [("hang", 1), ("are clean", 4)])
+def test_a_run_whose_control_was_cut_short_is_made_again_and_never_passes(
+    monkeypatch: pytest.MonkeyPatch, later_runs: str, status: int
+) -> None:
+    world, usual, runs = World(seed=1), StandinPerformer.perform, list[Task]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        runs.extend([task] if isinstance(task.work, Fuzz) else [])
+        if task not in runs or (runs[1:] and later_runs == "are clean"):
+            return await usual(self, task, permit)
+        reason = Reason.BUILD_AT_FAULT if runs[1:] else Reason.HANG
+        outcomes = OutcomeTally.of([RunOutcome(reason, "it hung")])
+        return Fuzzed(0, outcomes=outcomes, is_cut_short=not runs[1:])
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        (job,) = await _fuzz(world, 1, 1)
+        await world.until(lambda: not world.job(job).is_open, within_s=60)
+        verdict = world.job(job).verdict
+        assert runs[1:] and verdict and verdict.exit_status == status
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from typing import Any
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -18,6 +19,8 @@ from winnow.farm.model.jobs import Campaign, CampaignPlan
 from winnow.farm.runtime.tasks import stop
 from winnow.farm.worker.child_requests import Greet
 from winnow.farm.worker.children import Children
+from winnow.farm.worker.control import Confirmation, Controls
+from winnow.farm.worker.fuzzing import Fuzzing
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import SandboxedPerformer
@@ -76,6 +79,29 @@ def test_a_run_stands_unless_its_control_fails(
     left = script_runs(monkeypatch, script)
     (outcome,) = fuzz_each([NEW], tmp_path, OLD if "old" in script else None, **KINDS[kind])
     assert (_in_short(outcome), left) == (expected, [])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_worker_that_is_stopped_during_a_quick_control_finishes_that_first(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str
+) -> None:
+    run, confirm = Fuzzing.run, Controls.confirm
+    tasks: list[Any] = []
+
+    async def run_noted(self: Fuzzing) -> Outcome:
+        tasks.append(asyncio.current_task())
+        return await run(self)
+
+    async def confirm_though_stopped(self: Controls, *arguments: Any) -> Confirmation:
+        tasks[0].cancel()
+        await asyncio.sleep(0.05)
+        return await confirm(self, *arguments)
+
+    monkeypatch.setattr(Fuzzing, "run", run_noted)
+    monkeypatch.setattr(Controls, "confirm", confirm_though_stopped)
+    left = script_runs(monkeypatch, "new:hangs responder:clean")
+    (outcome,) = fuzz_each([NEW], tmp_path, **KINDS[kind])
+    assert (_in_short(outcome), left) == ("1 build-at-fault", [])
 
 
 @pytest.mark.parametrize("kind", KINDS)

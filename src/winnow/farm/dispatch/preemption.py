@@ -169,7 +169,7 @@ class _Stops:
 
 
 def _may_await_a_control(task: Assignment) -> bool:
-    """A run that could not be judged stays so for good if its control run is stopped."""
+    """Its stop takes longer, and if that cuts its control short, the run must be made again."""
     runs = task.worker.call.runs
     return bool(runs and runs.count("unknown"))
 

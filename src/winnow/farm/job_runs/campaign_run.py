@@ -3,7 +3,8 @@
 The job is either one fuzzing run, or one *shift*: a stretch of run after run on one worker, as part
 of a night (night_run.py). Only a lost run is replaced by another. The worker has already put any
 other run that could not be judged to a control run (worker/control.py), so the job can no longer
-pass. If such a run blames the build, other machines must confirm that (blame.py).
+pass. If such a run blames the build, other machines must confirm that (blame.py). If the worker was
+stopped before its control had ended, the run still counts, and another is made that may blame it.
 
 A failure needs no check, since its trace is replayed elsewhere. But "no violation" would be one
 worker's word, and a worker that does no work is always free, so it would get every fuzzing job.
@@ -57,7 +58,7 @@ _LEAST_SHARE_OF_A_SHIFT = 0.9
 # A shift that is cut short sooner goes on elsewhere. Any worker can say that it had to stop, and
 # could otherwise use up a night's shifts faster than they are made.
 _SHORTEST_SHIFT_S = 5.0
-_MOST_REJECTED_RUNS = 3
+_MOST_REJECTED_RUNS = _MOST_RUNS_WITHOUT_CONTROL = 3
 # A trace that was not handed in may be lost with its worker's disk, so after this it is found anew.
 _UNDELIVERED_FOR_S = 3600.0
 # A failure that is in doubt stays so if no search has settled that by then.
@@ -203,7 +204,16 @@ class CampaignRun(JobRun):
         self._keep_reported_runs()
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        self._keep_reported_runs()
+        self._account.end_task()
+        if not self._may_lack_a_control:
+            self._keep_reported_runs()
+
+    @property
+    def _may_lack_a_control(self) -> bool:
+        """Asked of a task that was stopped: whether a further run could still blame the build."""
+        runs = self._account.closed
+        is_open = self._is_one_run and not runs.count("violated")
+        return is_open and 0 < runs.count("unknown") < _MOST_RUNS_WITHOUT_CONTROL
 
     def _keep_reported_runs(self) -> None:
         """The job then asks for a worker again, unless its one run has spoken against the build."""
@@ -236,7 +246,8 @@ class CampaignRun(JobRun):
         elif self._maker.is_among(self._accusers) and not outcome.receipt:
             self._accusation = outcome
         elif not outcome.is_clean:
-            self._end_with(outcome)
+            if not (outcome.is_cut_short and self._may_lack_a_control):
+                self._end_with(outcome)
         elif outcome.log and self._blame:
             self._end_with(self._accusation)
         elif outcome.log:

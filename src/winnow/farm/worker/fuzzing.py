@@ -7,7 +7,7 @@ answers with what it has.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
@@ -52,6 +52,18 @@ _FAULTS_OF_A_BUILD = {
     Reason.OVER_LIMIT,
 }
 _ERRORS = (OSError, StoreError, BadInputError, ChildFailedError)
+
+
+async def _with_time_to_end(work: Coroutine[None, None, None]) -> None:
+    """If this is cancelled, the work gets a moment in which to end, and is only then cancelled."""
+    task = asyncio.create_task(work)
+    try:
+        await asyncio.shield(task)
+    except asyncio.CancelledError:
+        with suppress(*_ERRORS):  # a TimeoutError is among them
+            async with asyncio.timeout(HAND_IN_PATIENCE_S):
+                await task
+        raise
 
 
 @dataclass(frozen=True)
@@ -183,7 +195,7 @@ class Fuzzing:
         elif ran.outcome.ending == "violated":
             raise ChildFailedError("it gave no trace of its violation")
         elif ran.outcome.ending == "unknown":
-            await self._put_to_the_control(ran, plan)
+            await _with_time_to_end(self._put_to_the_control(ran, plan))
         else:
             self._runs.append(ran.outcome)
             if ran.outcome.ending == "clean" and self._work.is_one_run:
