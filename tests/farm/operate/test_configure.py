@@ -1,8 +1,8 @@
 import json
 import os
 import stat
-from copy import deepcopy
 from contextlib import ExitStack
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
