@@ -12,7 +12,7 @@ For resets, Winnow listens during a partition to the kernel's announcements of f
 
 **What failed.** The same rule for resets was undone. An independent check lost 2 of 3 correct fuzz runs to it, since the run's own faults reset connections too, and many programs have an idle port. To borrow the listener or trace its calls would be exact, but Docker denies that along with namespaces.
 
-**Still open.** A server that accepts such a call, and keeps the dead socket until after the partition, leaves neither sign. That socket looks like one that Winnow's own faults have reset. `test_a_reset_call_across_a_partition_is_noticed_though_its_server_keeps_the_socket` shows it.
+**Replaced.** A server that accepted such a call, and kept the dead socket until after the partition, left neither sign. [One rule](../no-verdict-unless-like-real-machines.md#shared-networks) has since taken the place of these detectors.
 
 **Cost.** With an undeclared TCP port, the end of a partition takes 20 ms longer. The count is the whole machine's. So on a busy one, a target with an undeclared UDP port gets no verdict under a partition in a shared network.
 

@@ -333,22 +333,9 @@ def taking_turns(folder: Path, code: str, replicas: int = 3) -> Path:
     return target
 
 
-_HAS_NO_VERDICT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a wait for a replica that loads"
-)
-
-
 @pytest.mark.parametrize(
     ("takeover_s", "expected", "replicas"),
-    # Of two replicas, the other may be waiting for its vote, which `startup` allows for.
-    [
-        (10, 1, 3),
-        (0, 0, 3),
-        (100, 1, 2),
-        (10, 4, 2),
-        (0, 0, 2),
-        pytest.param(10, 1, 2, marks=_HAS_NO_VERDICT),
-    ],
+    [(10, 1, 3), (0, 0, 3), (100, 1, 2), (10, 1, 2), (0, 0, 2)],
 )
 def test_an_old_leader_that_returns_as_a_standby_buys_a_slow_takeover_no_time(
     tmp_path: Path, takeover_s: int, expected: int, replicas: int
@@ -369,17 +356,42 @@ ONE_IS_LEFT = pytest.mark.parametrize(
 
 
 @ONE_IS_LEFT
-@pytest.mark.parametrize(
-    ("takes_s", "wanted"), [(10, 4), (100, 1), pytest.param(10, 1, marks=_HAS_NO_VERDICT)]
-)
+@pytest.mark.parametrize("takes_s", [10, 100])
 def test_a_slow_takeover_counts_if_only_one_of_three_is_left_to_make_it(
-    tmp_path: Path, others: list[object], takes_s: int, wanted: int
+    tmp_path: Path, others: list[object], takes_s: int
 ) -> None:
-    """Within `startup` it may be waiting for the vote of one that loads, which gives no verdict."""
+    """The restarted replica sleeps throughout, so it is not what that one waits for."""
     code = "time.sleep(3600 * (is_later and not me))\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
     target = taking_turns(tmp_path / "toy", f"{code}time.sleep({takes_s} * me)")
     status, errors = record(tmp_path, target, RESTART[0], *others, RESTART[1])
-    assert status == wanted, errors
+    assert status == 1, errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that loads")
+def test_a_slow_takeover_counts_though_the_restarted_replica_keeps_waking(tmp_path: Path) -> None:
+    code = "while is_later and not me: time.sleep(0.5)\nfcntl.flock(lock, fcntl.LOCK_EX)\n"
+    target = taking_turns(tmp_path / "toy", f"{code}time.sleep(10 * me)", 2)
+    status, errors = record(tmp_path, target, *RESTART)
+    assert status == 1, errors
+
+
+@pytest.mark.parametrize("election_s", [0, 0.4])
+def test_a_takeover_that_waits_for_the_vote_of_a_replica_that_loads_is_not_blamed(
+    tmp_path: Path, election_s: float
+) -> None:
+    code = f"""if not me and is_later:
+    vote = open("vote", "w")
+    fcntl.flock(vote, fcntl.LOCK_EX)
+    time.sleep(10)
+    vote.close()
+    time.sleep(3600)
+fcntl.flock(lock, fcntl.LOCK_EX)
+if me:
+    time.sleep(1)
+    fcntl.flock(open("vote", "w"), fcntl.LOCK_EX)
+    time.sleep({election_s})"""
+    status, errors = record(tmp_path, taking_turns(tmp_path / "toy", code, 2), *RESTART)
+    assert (status, "may still have been loading" in errors) == (4, True), errors
 
 
 def test_no_invariant_is_held_against_a_replica_that_greets_before_it_loads(tmp_path: Path) -> None:

@@ -46,6 +46,15 @@ POWER_LOSS = {"do": "switch-power-loss", "switch": 1}
 AT_NEWS_OF_A_PORT = "note_port(switch, body[8:])"
 
 
+@pytest.mark.parametrize("joins_them", [False, True])
+def test_hosts_that_no_path_ever_joins_pass_no_controller(joins_them: bool) -> None:
+    ring = load_topology("ring:4")
+    topology = ring if joins_them else replace(ring, links=())
+    lines = [Line("switch-down", switch=1), Line("switch-up", switch=1)]
+    summary = record(router(), topology, lines, None, AS_A_VERDICT)
+    assert summary.unjudged == ("" if joins_them else 'the invariant "blackhole" judged nothing')
+
+
 def test_a_signal_that_winnow_ignores_still_reaches_the_controller(tmp_path: Path) -> None:
     before = signal.signal(signal.SIGHUP, signal.SIG_IGN)
     try:
@@ -225,11 +234,9 @@ signal.signal(signal.SIGUSR2, call)
     target = replace(target, replicas=2, env=target.env | {"ME": "{replica}"})
     call = {"do": "run", "replica": 0, "command": ["kill", "-USR2", "{pid}"]}
     cut, heal = ({"do": do, "replica": 0} for do in ("partition", "heal"))
-    for _ in range(5 if is_reset else 1):  # a look may fall within the call by chance
-        trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
-        assert f"cannot stop {name}" in verdict_of(trace)
-    if name == "TCP":
-        assert verdict_of(run(tmp_path, target, call, SETTLE, cut, SETTLE, heal)) == "clean"
+    trace = run(tmp_path, target, cut, SETTLE, call, SETTLE, heal)
+    assert f"cannot stop {name}" in verdict_of(trace)
+    assert verdict_of(run(tmp_path, target, call, SETTLE, LINK_DOWN)) == "clean"
 
 
 def _resetting_its_calls(host: str, afterwards: str) -> Target:
@@ -272,17 +279,18 @@ def test_a_call_that_is_served_and_reset_across_a_partition_in_a_shared_network_
     target = _resetting_its_calls(host, "taken.close()")
     assert "cannot stop TCP" in verdict_of(run(tmp_path, target, _CUT, SETTLE, *_CALL, _HEAL))
     resets = POWER_LOSS, {"do": "switch-up", "switch": 1}
-    trace = run(tmp_path, target, *_CALL, _CUT, SETTLE, *resets, SETTLE, _HEAL)
+    assert verdict_of(run(tmp_path, target, *_CALL, *resets)) == "clean"
+    with_no_back_door = replace(router(), replicas=2)
+    trace = run(tmp_path, with_no_back_door, _CUT, SETTLE, *resets, SETTLE, _HEAL)
     assert verdict_of(trace) == "clean"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither listed nor freed")
 def test_a_reset_call_across_a_partition_is_noticed_though_its_server_keeps_the_socket(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("WINNOW_NETWORK", "shared")
     target = _resetting_its_calls("127.0.0.1", "pass")
-    for _ in range(10):  # a look may fall within the call by chance
+    for _ in range(3):  # a look may fall within the call by chance
         assert "cannot stop TCP" in verdict_of(run(tmp_path, target, _CUT, SETTLE, *_CALL, _HEAL))
 
 

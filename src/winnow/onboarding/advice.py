@@ -159,7 +159,11 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         why = checkup.unjudged or "no switch was taken on"
         yield Remark("FAIL", "invariants", f"they could not be judged: {why}")
         return
-    yield Remark("ok", "invariants", f"{_listing(list(names))}: all hold with no faults")
+    if judged := [name for name in names if name not in checkup.idle_invariants]:
+        yield Remark("ok", "invariants", f"{_listing(judged)}: all hold with no faults")
+    for name in checkup.idle_invariants:
+        text = f'"{name}" judged nothing, and no run passes unless its state is logged'
+        yield Remark("note", "invariants", text)
     if checkup.has_master and "one-master" not in names:
         yield Remark("note", "invariants", 'it asks for the master role, so add "one-master"')
     if checkup.violation_after_faults:

@@ -22,7 +22,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.targets.target import INVARIANTS, Target
+from winnow.trace.targets.target import AT_ONCE, INVARIANTS, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
@@ -54,6 +54,7 @@ class Checkup(Struct, frozen=True):
     periodic: list[str]
     logs: tuple[str, ...]  # the end of each replica's log
     expects_switches: bool  # False if the target brings its own switches
+    idle_invariants: tuple[str, ...] = ()  # those that had nothing to judge with no faults
 
     @property
     def has_spoken(self) -> bool:
@@ -100,6 +101,7 @@ def check_up(target: Target, topology: Topology, target_path: Path | None = None
         periodic=sorted(profile.periodic),
         logs=summary.log_tails,
         expects_switches=target.controls_switches,
+        idle_invariants=scenario.idle,
     )
 
 
@@ -114,14 +116,19 @@ class _Scenario:
         self.faults_began_at: int | None = None  # a position in the trace
         self.unseen_connections: list[str] = []
         self.why_idle = ""
+        self.idle: tuple[str, ...] = ()
 
     def lines(self, testbed: Testbed) -> Iterator[Line]:
         yield Line("settle", wait_s=self._watch_s)
         yield from self._traffic()
         self.unseen_connections = unseen_connections(testbed)
-        # One of the target's own may need harsher faults than these before it has work.
-        for name in sorted({*testbed.referee.idle_invariants} & {*INVARIANTS})[:1]:
-            self.why_idle = f'the topology has no hosts that "{name}" could judge'
+        self.idle = testbed.referee.idle_invariants
+        # A state may need harsher faults than these before it is logged. All else has had its turn.
+        of_states = {each.declared.name for each in testbed.state_invariants}
+        for name in sorted({*self.idle} - of_states)[:1]:
+            self.why_idle = f'the invariant "{name}" judged nothing'
+            if name in {*INVARIANTS} - {*AT_ONCE}:
+                self.why_idle = f'the topology has no hosts that "{name}" could judge'
         self.faults_began_at = testbed.recording.next_position
         for link in self._topology.links[-1:]:
             yield from (Line("link-down", a=link.a, b=link.b), SETTLE)

@@ -187,7 +187,10 @@ def _message(message: Message, line: Line) -> str:
 
 def _last_timer(trace: Trace) -> Iterator[str]:
     last = next((each for each in reversed(trace.records) if isinstance(each, Settle)), None)
-    is_found = trace.header.made_by == "replay" and trace.summary.violation
-    if is_found and last and last.line.wait_s >= _SHORTEST_TIMER_S:
+    violation = trace.summary.violation if trace.header.made_by == "replay" else None
+    if violation and last and last.line.wait_s >= _SHORTEST_TIMER_S:
         duration = describe_duration(last.line.wait_s)
+        # A command runs only once the wait is over. Other invariants cut it short as they break.
+        if violation.witnesses[0].kind == "command":
+            duration = f"within {duration}"
         yield f"the violation comes by itself, {duration} after all is quiet"

@@ -299,8 +299,9 @@ class Deployment:
             raise ControllerError(why, Reason.TESTBED_FAILED)
 
     def why_unfaithful(self) -> str:
-        """Says how Winnow's switches or its clock have differed from real ones, or is empty."""
-        return self.network.why_unfaithful or self.clock.why_unfaithful()
+        """Says how Winnow's switches, TLS or clock have differed from real ones, or is empty."""
+        of_the_network = self.network.why_unfaithful or self.proxy.why_unfaithful
+        return of_the_network or self.clock.why_unfaithful()
 
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
@@ -453,7 +454,8 @@ class Deployment:
             return self.has_majority()
         if invariant.needs == "uncut-majority":
             return self.has_majority() and not self.exchange.conditions.are_any
-        return self.is_whole() and all(map(self.is_in_service, range(len(self.machines))))
+        everyone = (number for number, machine in enumerate(self.machines) if machine.members)
+        return self.is_whole() and all(map(self.is_in_service, everyone))
 
     def is_hindered(self, machine: int) -> bool:
         """Whether a fault may rightly keep this machine from becoming ready. A member of a

@@ -303,7 +303,7 @@ def test_the_next_input_and_a_restart_wait_for_a_death_while_the_heartbeats_pass
     assert {"process_ended", "wait_keeping_up"} <= served.keys()
 
 
-def seen_over_tls(folder: Path, code: str) -> list[str]:
+def seen_over_tls(folder: Path, code: str, may_warn: bool = False) -> list[str]:
     wrapping = """
         import ssl
 
@@ -319,7 +319,7 @@ def seen_over_tls(folder: Path, code: str) -> list[str]:
     target = talking(wrapping + code, CERT="{tls_cert}", KEY="{tls_key}")
     process = replace(target.processes[0], ports={"talk": ChannelSpec("lines", tls=True)})
     trace = run(folder, replace(target, processes=(process,)), GO, WAIT)
-    assert not trace.summary.warnings
+    assert may_warn or not trace.summary.warnings
     return [each.groups[0][1] for each in all_of(trace, StateChange)]
 
 
@@ -694,6 +694,57 @@ def test_a_callee_over_tls_sees_the_callers_name_protocol_and_certificate(
                 time.sleep(1e6)
     """
     assert seen_over_tls(tmp_path, code) == ["localhost", "gossip", str(shows_certificate)]
+
+
+_AT_MOST_1_2 = "context.maximum_version = ssl.TLSVersion.TLSv1_2"
+
+
+def _speaks(*protocols: str) -> str:
+    return f"context.set_alpn_protocols({protocols})"
+
+
+def _uses(cipher: str) -> str:
+    return f"{_AT_MOST_1_2}; context.set_ciphers('{cipher}')"
+
+
+@pytest.mark.parametrize(
+    ("caller", "callee", "agreed"),
+    [
+        (_speaks("h2"), "pass", "TLSv1.3/None"),
+        (_speaks("grpc-exp", "h2"), _speaks("h2"), "TLSv1.3/h2"),
+        (_speaks("a", "b"), f"{_speaks('b')}; {_AT_MOST_1_2}", "TLSv1.2/b"),
+        (_speaks("a", "b"), f"{_speaks('b')}; context.set_ecdh_curve('secp384r1')", "TLSv1.3/b"),
+        (_AT_MOST_1_2, "context.minimum_version = ssl.TLSVersion.TLSv1_3", "refused"),
+        (_uses("ECDHE+AESGCM"), _uses("ECDHE+CHACHA20"), "refused"),
+        (_AT_MOST_1_2, "context.verify_mode = ssl.CERT_OPTIONAL", "TLSv1.2/None"),
+    ],
+    ids=["no ALPN", "second offer", "TLS 1.2", "retry", "versions", "ciphers", "no certificate"],
+)
+def test_a_caller_over_tls_gets_the_callees_own_choice_or_refusal(
+    tmp_path: Path, caller: str, callee: str, agreed: str
+) -> None:
+    code = f"""
+        def shake(context, plain, is_server):
+            try:
+                connection = context.wrap_socket(plain, is_server)
+                saw(f"{{connection.version()}}/{{connection.selected_alpn_protocol()}}")
+            except ssl.SSLError:
+                saw("refused")
+            time.sleep(1e6)
+
+        def answer():
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(os.environ["CERT"], os.environ["KEY"])
+            {callee}
+            shake(context, listen().accept()[0], True)
+
+        def call():
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+            {caller}
+            shake(context, dial(), False)
+    """
+    assert seen_over_tls(tmp_path, code, may_warn=agreed == "refused") == [agreed, agreed]
 
 
 def test_only_the_callee_judges_whether_a_callers_certificate_is_valid(

@@ -62,6 +62,15 @@ def test_a_shipped_fabric_passes_its_check(name: str, topology: str) -> None:
     assert {it.port for it in checkup.channels if it.messages and it.is_framed} == {"bgp", "bfd"}
 
 
+def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
+    never_true = '[[invariant]]\nname = "never-true"\nneeds = "all"\ncommand = ["false"]\n'
+    never_true += 'on = "every-replica"\n'
+    target = load_target(bird_with(tmp_path, "[check]", f"{never_true}[check]"))
+    target = replace(target, check=replace(target.check, startup_s=10))
+    violation = check_up(target, load_topology("ring:3")).violation
+    assert violation and violation.invariant == "never-true"
+
+
 def test_fuzzing_a_correct_fabric_blames_nothing_and_skips_time() -> None:
     summary = fuzz(load_target(TARGETS / "bird"), load_topology("ring:4"), 1, 2500, None)
     assert (summary.violation, summary.unjudged, summary.why_real_time) == (None, "", "")

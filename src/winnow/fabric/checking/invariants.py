@@ -89,7 +89,14 @@ class Checker:
         self._judged_revision = -1
 
     def _note_expectations(self) -> None:
-        self._expectations |= self._network.reachability.expectations
+        reachability = self._network.reachability
+        self._expectations |= reachability.expectations - {"reach"}
+        # No controller is blamed for hosts that no live path joins, so those test none either.
+        if (
+            "reach" in reachability.expectations - self._expectations
+            and reachability.can_any_meet()
+        ):
+            self._expectations.add("reach")
 
     def _judge(self) -> Violation | None:
         self._note_expectations()

@@ -54,6 +54,12 @@ class Reachability:
                 break
         return found
 
+    def can_any_meet(self) -> bool:
+        """Whether a live path now joins two hosts, of which one must reach the other."""
+        pairs = permutations(self._wiring.hosts, 2)
+        joined = (pair for pair in pairs if self._wiring.joined_hosts(*pair))
+        return any(self.expected(*pair, it) == "reach" for pair in joined for it in self.traffic)
+
     def may_overhear(self, sender: str, addressee: str, traffic: str, bystander: str) -> bool:
         """Whether a copy of a frame may reach `bystander`, who is not of the sender's tenant."""
         if not self._rules:

@@ -33,7 +33,7 @@ from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, TlsKeys, k
 if TYPE_CHECKING:
     from ssl import SSLError
 
-    from winnow.testbed.wire.tls import Interception
+    from winnow.testbed.wire.interception import Interception
 
 _DESCRIPTORS_PER_RELAY = 3  # it takes two, and the rest are for the switches
 # For so long the next input waits until a killed process has let go of its sockets, and only the
@@ -54,7 +54,7 @@ def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> 
 
     # The keys are not read before the first connection, since the controller may make them itself.
     context = cache(TlsIdentity(keys, replica.placeholders, is_server=False).context)
-    return lambda *ends: TlsWire(complain, exchange.poller, *ends).begin(context())
+    return lambda *ends: TlsWire(complain, exchange.poller, *ends).prepare(context()).release()
 
 
 def _tls_failure(where: str, error: "SSLError") -> str:
@@ -79,6 +79,7 @@ class Proxy:
         self._guesses: set[str] = set()  # about how a dead process's connections would have ended
         self._most_relays = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _DESCRIPTORS_PER_RELAY
         self._turned_away = ""  # says so, once a call has been closed for lack of room
+        self.why_unfaithful = ""  # how a TLS handshake has differed from the real one
         self.is_starting_up = True
         self._starting: set[ProcessId] = set()
         self._may_stay_closed: set[str] = set()  # the names of such ports
@@ -230,7 +231,8 @@ class Proxy:
         relay.tend()
 
     def _intercept(self, called: Endpoint, caller: ProcessId, keys: TlsKeys) -> "Interception":
-        from winnow.testbed.wire.tls import Interception, TlsIdentity
+        from winnow.testbed.wire.interception import Interception
+        from winnow.testbed.wire.tls import TlsIdentity
 
         def identity_of(process: ProcessId, is_server: bool) -> TlsIdentity:
             machine = self.machines[process.machine]
@@ -246,5 +248,9 @@ class Proxy:
                     "that `tls` names (add `client_cert` and `client_key`)"
                 )
 
+        def note_unlike(what: str) -> None:
+            remedy = 'without `tls`, `framing = "opaque"` passes its bytes on as they are'
+            self.why_unfaithful = f'on port "{called.channel}", {what} ({remedy})'
+
         ends = identity_of(caller, False), identity_of(called.owner, True)
-        return Interception(*ends, called.spec.framing == "http2", complain)
+        return Interception(*ends, complain, note_unlike)

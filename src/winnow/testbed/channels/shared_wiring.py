@@ -2,7 +2,11 @@
 
 Callers are told front ports, on which Winnow listens, and the kernel is asked which process holds
 each calling socket. That is enough for TCP between ports that Winnow has chosen. A target that
-needs more is refused, and a run in which something slips past a fault gets no verdict.
+needs more is refused.
+
+Winnow cannot stop what goes to any other port, and cannot even see all of it. So a partition counts
+only if there is no way round it. If the target has such a port open meanwhile, used or not, the run
+gets no verdict.
 """
 
 import os
@@ -13,15 +17,12 @@ from contextlib import ExitStack, closing, suppress
 from functools import partial
 
 from winnow.testbed.channels.doors import AcceptedCall, Door
-from winnow.testbed.channels.ended_calls import EndedCalls
 from winnow.testbed.system.addresses import COMMANDS, Addresses, Endpoint, ProcessId
 from winnow.testbed.system.dialing import Dial
 from winnow.testbed.system.namespaces import Entrance
 from winnow.testbed.system.owners import far_end, sockets_of
 from winnow.testbed.system.ports import (
     LOOPBACK,
-    ListedSocket,
-    count_datagrams,
     sockets_in,
     sockets_on,
     tcp_connections,
@@ -34,7 +35,6 @@ from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 from winnow.trace.errors import BadInputError
 
 _LOOK_FOR_SLIPS_EVERY_S = 0.1
-_UNDECLARED_TCP = "a partition cannot stop TCP on a port that is not declared"
 
 
 class SharedWiring(ProcessWiring):
@@ -53,10 +53,7 @@ class SharedWiring(ProcessWiring):
         self._doors = [self._make_door(each) for each in addresses.endpoints]
         self._slip = ""
         self._next_look_s = 0.0
-        self._ended_before: set[ListedSocket] | None = None  # None while nothing is cut
-        self._ended_calls = self._sockets.enter_context(closing(EndedCalls()))
-        self._datagrams_before = self._waiting_before = 0
-        self._had_udp_door = False
+        self._was_cut = False
         self._unknown_calls: list[socket.socket] = []  # those whose callers could not be told
 
     def _make_door(self, endpoint: Endpoint) -> Door:
@@ -115,56 +112,39 @@ class SharedWiring(ProcessWiring):
         self._note_slip(f'UDP was sent to port "{endpoint.channel}", and could not be delivered')
 
     def tend(self) -> None:
-        is_cut = self.exchange.conditions.is_any_cut
-        if self._slip or not (is_cut or self._ended_before is not None):
-            return
-        if not is_cut:
-            self._look_for_brief_calls(is_last=True)
-            self._ended_calls.close()
-            self._next_look_s, self._ended_before = 0.0, None
-        elif (began_s := time.monotonic()) >= self._next_look_s:
-            self._look_for_lasting_slips()
-            self._look_for_brief_calls()
-            # On a busy machine the kernel's tables are long.
-            took_s = time.monotonic() - began_s
-            self._next_look_s = began_s + max(_LOOK_FOR_SLIPS_EVERY_S, 10 * took_s)
+        is_cut, was_cut = self.exchange.conditions.is_any_cut, self._was_cut
+        self._was_cut = is_cut
+        if is_cut != was_cut or (is_cut and time.monotonic() >= self._next_look_s):
+            self._look_for_a_way_round()
 
-    def _look_for_lasting_slips(self) -> None:
-        udp = sockets_in("udp", "udp6")
-        for each in self.addresses.endpoints:
-            if any(it.port == each.real_port for it in udp):
-                self._note_slip(f'a partition cannot stop UDP on port "{each.channel}"')
-        silences = self.exchange.conditions.silences
+    def _look_for_a_way_round(self) -> None:
+        began_s = time.monotonic()
+        if way := "" if self._slip else next(self._ways_round(), ""):
+            self._note_slip(f"a partition cannot stop {way}")
+        # On a busy machine the kernel's tables are long.
+        took_s = time.monotonic() - began_s
+        self._next_look_s = began_s + max(_LOOK_FOR_SLIPS_EVERY_S, 10 * took_s)
+
+    def _ways_round(self) -> Iterator[str]:
+        holders, silences = self._holders(), self.exchange.conditions.silences
+        if len({each.machine for each in self.processes}) < 2:
+            return
+        declared = {port for it in self.processes for port in self.addresses.ports_of(it)}
+        for each in tcp_listeners():
+            if each.inode in holders and each.port not in declared:
+                who = holders[each.inode].name
+                yield f'TCP on a port that is not declared, and "{who}" listens on {each.port}'
+        udp = [each for each in sockets_in("udp", "udp6") if each.inode in holders]
+        channels = {each.real_port: f'port "{each.channel}"' for each in self.addresses.endpoints}
+        for each in udp:
+            # One that is connected to something outside the run hears none of its processes.
+            if each.peer in (0, *(it.port for it in udp)):
+                yield f"UDP on {channels.get(each.port, 'a port that is not declared')}"
         for near, far in self.unrecorded_pairs():
             if near.machine != far.machine and silences(*near, far.machine):
-                self._note_slip(_UNDECLARED_TCP)
+                yield "TCP on a port that is not declared"
         if any(far_end(each).inode for each in self._unknown_calls):
-            self._note_slip("a partition cannot stop a connection whose caller could not be told")
-
-    def _look_for_brief_calls(self, is_last: bool = False) -> None:
-        """The kernel lists a closed connection for a minute, but not whose it was. One that was
-        reset is still in its listener's queue, or else its end is announced. The kernel only counts
-        datagrams, so any of those may have been for an undeclared port that was open.
-        """
-        holders, datagrams = self._holders(), count_datagrams()
-        declared = {port for it in self.processes for port in self.addresses.ports_of(it)}
-        others = [it for it in tcp_listeners() if it.inode in holders and it.port not in declared]
-        back_doors, waiting = {it.port for it in others}, sum(it.waiting_calls for it in others)
-        self._ended_calls.watch(back_doors)
-        udp = [it for it in sockets_in("udp", "udp6") if it.inode in holders]
-        has_udp_door = not {0, *(it.port for it in udp)}.isdisjoint(it.peer for it in udp)
-        tcp = sockets_in("tcp", "tcp6") if back_doors else []
-        ended = {it for it in tcp if it.inode == "0" and back_doors & {it.port, it.peer}}
-        if self._ended_before is not None:
-            has_ended = ended - self._ended_before or self._ended_calls.are_any(is_last)
-            if has_ended or waiting > self._waiting_before:
-                self._note_slip(_UNDECLARED_TCP)
-            if (has_udp_door or self._had_udp_door) and datagrams > self._datagrams_before:
-                self._note_slip("a partition cannot stop UDP on a port that is not declared")
-        else:
-            self._ended_before = ended
-        self._datagrams_before, self._had_udp_door = datagrams, has_udp_door
-        self._waiting_before = waiting
+            yield "a connection whose caller could not be told"
 
     def _note_slip(self, what: str) -> None:
         if not self._slip:
@@ -172,8 +152,8 @@ class SharedWiring(ProcessWiring):
             self.exchange.recording.warn(self._slip)
 
     def why_unfaithful(self) -> str:
-        if self._ended_before is not None and not self._slip:
-            self._look_for_brief_calls()
+        if self._was_cut:
+            self._look_for_a_way_round()
         return self._slip
 
     def taken_port_of(self, process: ProcessId) -> int | None:

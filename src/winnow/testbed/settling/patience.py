@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from winnow.testbed.processes.member import Member
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_violated
+from winnow.testbed.system.idleness import own_cpu_s
 from winnow.testbed.testbed import Testbed
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.violation import Violation
@@ -46,20 +47,48 @@ def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> S
     return settle_once()
 
 
+class _Rest:
+    """Times for how long the machines of some processes have not run at all."""
+
+    def __init__(self, testbed: Testbed, members: list[Member]) -> None:
+        self._quiet = testbed.quiet
+        self._machines = [testbed.machines[each.id.machine] for each in members]
+        self._cpu_s: dict[int, float] = {}
+        self._since_s = self._quiet.idle_clock_s
+
+    def look(self) -> None:
+        cpu_s = own_cpu_s([pid for each in self._machines for pid in each.pids()])
+        if cpu_s != self._cpu_s or not cpu_s:
+            self._cpu_s, self._since_s = cpu_s, self._quiet.idle_clock_s
+
+    @property
+    def idle_s(self) -> float:
+        return self._quiet.idle_clock_s - self._since_s
+
+
 def after_any_loading(
     testbed: Testbed, settled: Settled, settle_once: Callable[[], Settled]
 ) -> Settled:
     """Gives a restarted replica the rest of `startup`, if the violation may be due to its loading.
 
     A violation that ends in that time gets no verdict, since a replica that had loaded and was late
-    looks just the same.
+    looks just the same. But it stands if that replica did not run in the whole `grace` before it
+    ended, since its loading was then not what the others were waiting for.
     """
     violation = settled.violation
     loading = testbed.referee.may_be_loading(violation) if violation and not testbed.crash else []
     if not (violation and loading) or _stands_without(testbed, loading, violation, settle_once):
         return settled
     loaded_by_s = max(each.started_s for each in loading) + testbed.target.check.startup_s
-    testbed.run_until(lambda: _is_mended(testbed, violation), loaded_by_s - testbed.now_s)
+    rest = _Rest(testbed, loading)
+
+    def is_mended() -> bool:
+        rest.look()
+        return _is_mended(testbed, violation)
+
+    has_ended = testbed.run_until(is_mended, loaded_by_s - testbed.now_s)
+    if has_ended and rest.idle_s > testbed.target.check.grace_s and not testbed.crash:
+        return settled
     later = settle_once()
     if later.violation:
         return settled if later.violation.invariant == violation.invariant else later

@@ -24,7 +24,7 @@ DEFAULT_EPHEMERAL_PORTS = range(32768, 61000)
 _PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
-_QUEUES_COLUMN, _INODE_COLUMN, _ESTABLISHED = 4, 9, "01"  # in /proc/net/tcp
+_INODE_COLUMN, _ESTABLISHED = 9, "01"  # in /proc/net/tcp
 _LISTENING = "0A"
 
 
@@ -76,7 +76,6 @@ class ListedSocket(NamedTuple):
     port: int
     peer: int  # the remote port, or 0 if it has none
     inode: str
-    waiting_calls: int = 0  # that a listener has yet to accept
 
 
 def sockets_in(*tables: str) -> list[ListedSocket]:
@@ -91,8 +90,7 @@ def tcp_listeners() -> Iterator[ListedSocket]:
         with suppress(OSError), Path("/proc/net", table).open() as lines:
             rows = map(str.split, islice(lines, 1, None))
             for row in takewhile(lambda row: row[3] == _LISTENING, rows):
-                waiting_calls = int(row[_QUEUES_COLUMN].partition(":")[2], 16)
-                yield ListedSocket(_port_in(row[1]), 0, row[_INODE_COLUMN], waiting_calls)
+                yield ListedSocket(_port_in(row[1]), 0, row[_INODE_COLUMN])
 
 
 def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:
@@ -102,12 +100,6 @@ def tcp_connections() -> Iterator[tuple[tuple[int, int], str]]:
     for row in _rows_of("tcp", "tcp6"):
         if row[3] == _ESTABLISHED:
             yield (_port_in(row[1]), _port_in(row[2])), row[_INODE_COLUMN]
-
-
-def count_datagrams() -> int:
-    """How many all programs have sent in the machine's network."""
-    counters = counters_in("\n".join(map(_text_of, ("snmp", "snmp6"))))
-    return counters["UdpOutDatagrams"] + counters["Udp6OutDatagrams"]
 
 
 def counters_in(text: str) -> Counter[str]:
