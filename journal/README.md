@@ -102,6 +102,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The trace file: large blocks, and limits that are checked first](trace-file.md)
 - [A trace carries the recipe for its controller, not the software](software-that-travels.md)
 - [A build is a frozen tree](a-build-is-a-frozen-tree.md)
+- [Runs that are like real machines](runs-like-real-machines.md): files, images and clocks
 - [One sandbox, in which a JVM can start](one-sandbox.md)
 - [Large builds](large-builds.md)
 - [Less code in the switch, the users' files and the testbed](less-code-in-the-core.md)

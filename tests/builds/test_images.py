@@ -3,10 +3,13 @@
 import asyncio
 import json
 import shutil
+import tempfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.builds.image_archives import PYTHON, make_toy_images, saved_image, tar_of
@@ -367,24 +370,81 @@ def test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used(
     assert "never" in trace.summary.idle_invariants
 
 
-def _emptying_tmp(made: Path, folder: Path, script: str = "") -> Target:
-    """It does to the run's folder what `rm -rf /tmp/*` in an image would, wherever TMPDIR is."""
-    empties = "import shutil; shutil.rmtree(os.path.dirname(os.environ['STATE']), True)"
-    target = _in_an_image(made, folder, f"{empties}\n{script}")
-    return replace(target, env={"STATE": "{state_dir}"})
-
-
-def test_an_image_that_empties_its_tmp_keeps_its_files_and_its_clock(
+def test_an_image_that_empties_its_tmp_keeps_its_files_its_state_and_its_clock(
     made: Path, tmp_path: Path
 ) -> None:
-    summary = run(tmp_path, _emptying_tmp(made, tmp_path), *RESTART).summary
-    assert (summary.outcome.ending, summary.why_real_time) == ("clean", "")
+    script = """import shutil, tempfile
+os.chdir(os.environ['STATE']); open('lives', 'a').write('x'); os.chdir('/app')
+print('said', open(open(os.environ['STATE'] + '/path').read()).read())
+for entry in os.scandir('/' + os.environ['TOP']):
+    shutil.rmtree(entry) if entry.is_dir(follow_symlinks=False) else os.unlink(entry)
+print('said', *map(os.path.exists, os.environ['NEEDED'].split()))"""
+    top = Path(tempfile.gettempdir()).parts[1]
+    if top != "tmp":
+        pytest.skip("TMPDIR is not below /tmp")
+    env = {"STATE": "{state_dir}", "NEEDED": "{here} {topology} {state_dir}/lives", "TOP": top}
+    prepare = "{python}", "-c", "open('{state_dir}/path', 'w').write('{state_dir}/lives')"
+    target = replace(_in_an_image(made, tmp_path, script), env=env, prepare=prepare)
+    trace = run(tmp_path, target, {"do": "settle"}, *RESTART)
+    assert _said(trace) == ["x", "True True True", "xx", "True True True"]
+    assert (trace.summary.outcome.ending, trace.summary.why_real_time) == ("clean", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lies below the image's /tmp")
-def test_an_image_that_empties_its_tmp_keeps_its_state_folder(made: Path, tmp_path: Path) -> None:
-    target = _emptying_tmp(made, tmp_path, "print('said', os.path.isdir(os.environ['STATE']))")
-    assert _said(run(tmp_path, target, {"do": "settle"})) == ["True"]
+def _with_settings(target: Target, **settings: Any) -> Target:
+    assert target.image
+    return replace(target, image=replace(target.image, **settings))
+
+
+def test_a_volume_is_a_plain_folder_that_begins_as_the_images_and_outlasts_an_upgrade(
+    made: Path, tmp_path: Path
+) -> None:
+    script = """open('/data/lives', 'a').write('x'); open('/lives', 'a').write('x')
+os.path.exists('/app/toy.py') and os.link('/app/toy.py', f'/app/{os.getpid()}')
+print('said', open('/data/lives').read(), open('/lives').read(), *os.listdir('/keys'))"""
+    target = _with_settings(_in_an_image(made, tmp_path, script), volumes=("/app", "data", "/keys"))
+    upgrade, wipe = ({"do": f"controller-{what}", "replica": 0} for what in ("upgrade", "wipe"))
+    lines = upgrade, {"do": "settle"}, wipe, RESTART[1]
+    said = _said(run(tmp_path, upgraded_from(target, target), *lines))
+    assert said == ["x x private", "xx x private", "x xx private"]
+
+
+@pytest.mark.parametrize(("source", "said"), [("{data_dir}/keys", "600"), ("{state_dir}", "")])
+def test_a_new_folder_that_is_mounted_begins_as_the_images_as_a_named_volume_does(
+    made: Path, tmp_path: Path, source: str, said: str
+) -> None:
+    script = "print('said', ''.join(f'{it.stat().st_mode & 511:o}' for it in os.scandir('/keys')))"
+    mounts = f'mounts = {{ "/keys" = "{source}" }}'
+    assert _said_in_an_image(made, tmp_path, script, mounts) == [said, said]
+
+
+def test_only_the_first_process_of_an_image_gets_its_stop_signal(
+    made: Path, tmp_path: Path
+) -> None:
+    script = """import signal, time
+def leave(*_):
+    time.sleep(0.2)
+    print('said stopped beside', *os.waitpid(child, os.WNOHANG))
+    os._exit(0)
+(child := os.fork()) or signal.pause() or os._exit(0)
+signal.signal(signal.SIGUSR1, leave)"""
+    target = _with_settings(_in_an_image(made, tmp_path, script), stop_signal=10)
+    lines = ({"do": f"controller-{what}", "replica": 0} for what in ("stop", "start"))
+    assert _said(run(tmp_path, target, *lines)) == ["stopped beside 0 0"]
+
+
+@pytest.mark.parametrize(
+    ("name", "number"),
+    [("SIGINT", 2), ("quit", 3), ("9", 9), ("SIGRTMIN+3", 37), ("SIGTERM", UNSET), ("", UNSET)],
+)
+def test_a_stop_signal_is_read_as_docker_does(tmp_path: Path, name: str, number: object) -> None:
+    image = _target_with(tmp_path, saved_image({}, Cmd=["/app"], StopSignal=name)).image
+    assert image and image.stop_signal == number
+
+
+@pytest.mark.parametrize("name", ["SIGNAL", "0", "65", "SIGRTMAX+1", "_IGN"])
+def test_a_stop_signal_that_is_none_is_refused(tmp_path: Path, name: str) -> None:
+    with pytest.raises(BadInputError, match="STOPSIGNAL"):
+        _target_with(tmp_path, saved_image({}, Cmd=["/app"], StopSignal=name))
 
 
 def test_a_process_in_an_image_finds_its_host_names(made: Path, tmp_path: Path) -> None:

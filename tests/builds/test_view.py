@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
 from winnow.builds import bundles
 from winnow.builds.layers import Layer
-from winnow.builds.store import INSTALLS_VARIABLE
+from winnow.builds.store import COPY_ROOM_VARIABLE, INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
@@ -54,6 +54,13 @@ def with_and_without_namespaces(
         monkeypatch.setattr(Namespaces, "open", deny)
 
 
+@pytest.fixture(params=["small", "large"])
+def of_either_size(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A build that is too large to copy gets an overlay."""
+    if request.param == "large":
+        monkeypatch.setenv(COPY_ROOM_VARIABLE, "0")
+
+
 def _target(project: Path, script: str, part: str = "bundle", **env: str) -> Target:
     """The toy, started by a script in that part of its build. The script's folder is $OWN."""
     (project / "dist/start").write_text(f'OWN=$(dirname "$0")\n{script}\nexec "$@"')
@@ -82,17 +89,6 @@ def test_a_trace_keeps_its_build_when_the_working_tree_changes(project: Path, pa
     (project / "dist/word").write_text("new\n")
     again = run(project.parent, recorded.header.target, LINK_DOWN)
     assert _said(recorded) == _said(again) == ["old"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="later code is only noticed")
-@pytest.mark.parametrize("part", ["bundle", "files", "install"])
-def test_a_trace_runs_no_later_code_by_a_path_in_one_of_its_files(project: Path, part: str) -> None:
-    target = _target(project, f"echo said $(cat $OWN/word {project}/*/word)", part)
-    recorded = run(project.parent, target, LINK_DOWN)
-    for name in ("lib", "dist"):
-        (project / name / "word").write_text("new\n")
-    again = run(project.parent, recorded.header.target, LINK_DOWN)
-    assert _said(recorded) == _said(again) == ["old old old"]
 
 
 @pytest.mark.parametrize(
@@ -202,6 +198,7 @@ def test_a_target_is_the_same_in_any_working_tree(project: Path) -> None:
 
 
 @pytest.mark.parametrize("moved", ["$OWN/sub", "$PROJECT/lib/word"])
+@pytest.mark.usefixtures("of_either_size")
 def test_a_controller_can_rename_in_its_build_as_in_any_folder(project: Path, moved: str) -> None:
     (project / "dist/sub").mkdir()
     (project / "dist/sub/word").touch()
@@ -216,6 +213,7 @@ def _in_python(code: str) -> str:
 
 
 @pytest.mark.parametrize("part", ["bundle", "install"])
+@pytest.mark.usefixtures("of_either_size")
 def test_a_rename_out_of_the_build_by_a_link_lasts_for_that_run_alone(
     project: Path, part: str
 ) -> None:
@@ -274,22 +272,8 @@ def test_a_reader_always_finds_a_whole_file_where_a_rename_replaces_one_in_the_b
     assert _said(run(project.parent, _target(project, script), LINK_DOWN)) == ["new"]
 
 
-@pytest.mark.parametrize("failure", ["exit 1", 'set -- timeout 3 "$@"'])
-@pytest.mark.parametrize(
-    "code",
-    ["log = open('$OWN/word', 'a'); os.rename(log.name, 'old')", "os.link('$OWN/word', 'same')"],
-    ids=["an open file", "a hard link"],
-)
-def test_a_failure_after_a_rename_that_only_the_overlay_refuses_is_not_the_builds(
-    project: Path, code: str, failure: str
-) -> None:
-    target = _target(project, f"{_in_python(code)} 2> /dev/null || {failure}")
-    with pytest.raises(ControllerError, match='could not rename or link "word"') as raised:
-        run(project.parent, target, LINK_DOWN | {"wait": 4})
-    assert raised.value.reason is Reason.UNCONFIRMED
-
-
 @pytest.mark.parametrize("part", ["bundle", "install"])
+@pytest.mark.usefixtures("of_either_size")
 def test_what_a_controller_writes_in_its_build_lasts_for_that_run_alone(
     project: Path, part: str
 ) -> None:
@@ -359,6 +343,7 @@ def test_a_python_controller_finds_only_its_own_files_in_its_folders(tmp_path: P
     assert _said(run(tmp_path, target, LINK_DOWN)) == ["routes.py"]
 
 
+@pytest.mark.usefixtures("of_either_size")
 def test_a_log_behind_a_link_in_a_bundle_is_read_without_its_old_lines(project: Path) -> None:
     (project / "dist/data").mkdir()
     (project / "dist/data/log").write_text("said long ago\n")
@@ -408,18 +393,7 @@ def test_a_recording_that_was_not_traced_does_not_pass_on_later_code(
     assert (attempt.outcome, attempt.cause) == ("inconclusive", Reason.LATER_CODE)
 
 
-@pytest.mark.parametrize(
-    "is_recording_traced",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="no file is noted"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_recording_traced", [True, False])
 @pytest.mark.usefixtures("calm_machine")
 def test_a_trace_does_not_pass_on_later_code_where_nothing_can_be_traced(
     project: Path, is_recording_traced: bool, monkeypatch: pytest.MonkeyPatch
@@ -431,8 +405,7 @@ def test_a_trace_does_not_pass_on_later_code_where_nothing_can_be_traced(
     assert Replayer(recorded).attempt().outcome == "reproduced"
     assert Replayer(recorded).attempt(Subsequence(())).outcome == "missed"
     (project / "lib/word").write_text("new\n")
-    if Replayer(recorded).attempt().cause is not Reason.LATER_CODE:
-        pytest.fail("the later code went unnoticed")
+    assert Replayer(recorded).attempt().cause is Reason.LATER_CODE
 
 
 @pytest.mark.parametrize("move", ["mv $OWN/word taken", "mv $(mktemp -p /dev/shm) job; rm job"])
@@ -443,20 +416,31 @@ def test_a_failure_counts_in_an_untraced_run_after_a_copy_has_made_up_for_a_rena
     assert run(project.parent, target, LINK_DOWN, options=Options(real_time=True)).summary.violation
 
 
-@pytest.mark.parametrize("script", ["env -u LD_PRELOAD {}", "{} 2> /dev/null || export MODE=crash"])
-def test_a_rename_that_an_untraced_run_refuses_is_not_blamed_on_the_build(
-    project: Path, script: str
+@pytest.mark.usefixtures("of_either_size")
+@pytest.mark.parametrize("manner", ["skipping", "a certificate", "--real-time", "no ptrace"])
+def test_a_controller_can_rename_and_link_in_its_build_however_it_is_run(
+    project: Path, manner: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    rename = script.format(_in_python("os.rename('$OWN/word', 'taken')"))
-    with pytest.raises(ControllerError, match="are overlays") as raised:
-        run(project.parent, _target(project, rename), LINK_DOWN, options=Options(real_time=True))
-    assert raised.value.reason is Reason.UNCONFIRMED
+    if manner == "no ptrace":
+        monkeypatch.setattr(skipping, "TIMEKEEPER", project / "missing")
+    monkeypatch.setenv(REAL_TIME_VARIABLE, str(int(manner == "--real-time")))
+    code = "log = open('$OWN/word', 'a'); os.link(log.name, 'same'); os.rename(log.name, 'old')"
+    target = _target(project, f"env -u LD_PRELOAD {_in_python(code)} 2> /dev/null; echo said done")
+    options = Options(real_time=manner == "a certificate")
+    assert _said(run(project.parent, target, LINK_DOWN, options=options)) == ["done"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the timekeeper makes it")
-def test_a_controller_can_rename_in_its_build_in_an_untraced_run(project: Path) -> None:
-    rename = _in_python("os.rename('$OWN/word', 'taken')")
-    target = _target(project, f"{rename} 2> /dev/null && echo said done")
-    assert _said(run(project.parent, target, LINK_DOWN, options=Options(real_time=True))) == [
-        "done"
-    ]
+@pytest.mark.usefixtures("with_and_without_namespaces")
+def test_no_run_changes_the_machines_copy_of_its_build(project: Path) -> None:
+    target = _target(project, "echo said $(cat $OWN/word); echo new > $OWN/word")
+    assert _said(run(project.parent, target, LINK_DOWN)) == ["old"]
+    assert tree_of(target).layers[0].damaged_files("urgent") == []
+
+
+def test_a_path_that_install_has_written_leads_to_the_runs_own_copy(project: Path) -> None:
+    target = _target(
+        project, "echo new > $(cat $OWN/path)/word; echo said $(cat $OWN/word)", "install"
+    )
+    script = "cp {here}/dist/start {installed}; echo {installed} > {installed}/path"
+    target = replace(target, install=("sh", "-c", script))
+    assert _said(run(project.parent, target, LINK_DOWN)) == ["new"]

@@ -98,7 +98,6 @@ def test_no_winner_takes_over_during_a_lease_that_goes_by_the_time_of_day(tmp_pa
     assert [each.replica for each in all_of(trace, StateChange)] == [0, 1]
 
 
-@pytest.mark.xfail(reason="the time of day is not slowed", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("is_role", [True, False], ids=["a declared leader", "an unknown one"])
 def test_slowing_all_timers_stretches_no_lease(is_role: bool, tmp_path: Path) -> None:
     """The follower goes by the time of day, and is busy for as long as its lease lasts."""

@@ -450,7 +450,6 @@ def _reader_of_32_bits(folder: Path, otherwise: int) -> Path:
     return compiled(folder, *flags, source=source)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no part of a start")
 def test_a_32_bit_tool_that_runs_after_the_start_up_sees_the_skipped_time(tmp_path: Path) -> None:
     asks = f"os.system('{_STAMPS}; {_reader_of_32_bits(tmp_path, _EXIT)}') and os._exit(1)"
     target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {asks}")

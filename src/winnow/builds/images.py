@@ -35,6 +35,7 @@ class ImageSettings(Struct, frozen=True, rename="pascal"):
     env: tuple[str, ...] | None = None
     working_dir: str | None = None
     volumes: dict[str, Any] | None = None
+    stop_signal: str | None = None
     exposed_ports: dict[str, Any] | None = None
 
 

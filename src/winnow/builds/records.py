@@ -35,6 +35,7 @@ class Image(Struct, frozen=True):
     folder: str  # in which the process starts
     mounts: dict[str, str] = {}  # what lies at each of these paths, such as {data_dir}
     volumes: tuple[str, ...] | UnsetType = UNSET  # the folders in which it says that it keeps data
+    stop_signal: Annotated[int, limited("is no signal", ge=1, le=64)] | UnsetType = UNSET
 
 
 class UnfrozenFiles(Struct, frozen=True, omit_defaults=True):

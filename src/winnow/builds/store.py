@@ -17,6 +17,8 @@ from pathlib import Path
 INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 # A worker sets this for its child, since it provides and checks each build from outside.
 PROVIDED_VARIABLE = "WINNOW_BUILDS_ARE_PROVIDED"
+# And this, to the size of the largest layer that a run may copy within the job's limit on disk.
+COPY_ROOM_VARIABLE = "WINNOW_COPY_ROOM"
 # So much of the disk must stay free after a build is stored, for the runs themselves.
 SPARE_BYTES = 2**30
 _ABANDONED_AFTER_S = 600.0

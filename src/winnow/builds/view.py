@@ -1,20 +1,34 @@
-"""What the commands of one run see of a build: each layer under an overlay of the run's own.
+"""What the commands of one run see of a build. They may write in it, and that ends with the run.
 
-What they write in a layer goes to RUN/written/N/upper. They see all other files as the user does,
-since a missing file can change a verdict with no sign. See journal/a-build-is-a-frozen-tree.md.
+A run gets a plain copy of each layer, in its own folder. A large layer takes too long to copy for
+every trial of a search, so there an overlay stands in for the copy. That differs in one way: it
+refuses some renames. So only a traced run, which sees such a refusal, may have an overlay, and if
+it meets one it is made again with a copy.
+
+The commands see all other files as the user does, since a missing file can change a verdict with no
+sign. See journal/a-build-is-a-frozen-tree.md and journal/runs-like-real-machines.md.
 """
 
 import os
 import re
-from collections.abc import Callable
+import subprocess
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from typing import Protocol
 
-from winnow.builds.layers import Layer
+from winnow.builds.layers import Layer, files_in
+from winnow.builds.store import COPY_ROOM_VARIABLE
 
 _MOST_LINKS = 40  # on one path, as in Linux
+_BIND = 0x1000  # a flag of mount(2)
+# The largest layer that is copied where an overlay would do: if time is skipped, and if it is not.
+QUICK_COPY_BYTES, _LARGE_COPY_BYTES = 8 * 2**20, 512 * 2**20
+_FILE_BYTES = 2**14  # to make a file takes about as long as to copy so much
+
+# The layers whose overlay has refused a rename. This process copies them from then on.
+_never_overlaid: set[Path] = set()
 
 
 class MountNamespace(Protocol):
@@ -25,25 +39,61 @@ class MountNamespace(Protocol):
     ) -> None: ...
 
 
+def is_too_large_to_copy(layer: Layer, *, is_real_time: bool = True) -> bool:
+    room_bytes = _LARGE_COPY_BYTES if is_real_time else QUICK_COPY_BYTES
+    room_bytes = min(room_bytes, int(os.environ.get(COPY_ROOM_VARIABLE, room_bytes)))
+    for entry in files_in(layer.folder):
+        room_bytes -= entry.stat(follow_symlinks=False).st_size + _FILE_BYTES
+        if room_bytes < 0:
+            return True
+    return False
+
+
 class BuildView:
-    """With no `namespace` it changes nothing, and commands see the machine's own folders."""
+    """With no `namespace`, a path that is written into a layer leads to the machine's own."""
 
     def __init__(self, namespace: MountNamespace | None, runs_folder: Path) -> None:
         self.is_private = True  # whether no command can change a layer
         self._namespace = namespace
-        self.written = runs_folder / "written"
-        self.covered: list[Path] = []
+        self._copies, self.written = runs_folder / "build", runs_folder / "written"
+        self.covered: list[Path] = []  # the layers at whose own paths the commands find the run's
+        self.places: dict[Path, Path] = {}  # of the copies, by their layers' folders
         self._numbers = count()
 
-    def cover(self, layer: Layer) -> None:
-        """Lays an overlay on a layer, where the kernel and the run's file system allow one."""
-        own = self._new_folder()
-        if self._mount_overlay(layer, own, layer.folder):
+    def add(self, layer: Layer, *, is_traced: bool, is_real_time: bool) -> None:
+        """Gives the run its own version of a layer. Raises OSError if there is no room for that."""
+        wants_overlay = is_traced and layer.folder not in _never_overlaid
+        wants_overlay = wants_overlay and is_too_large_to_copy(layer, is_real_time=is_real_time)
+        if wants_overlay and self._mount_overlay(layer, self._new_folder(), layer.folder):
             self.covered.append(layer.folder)
+        elif self._namespace or not is_too_large_to_copy(layer):
+            self._copy(layer)
         self.is_private &= layer.folder in self.covered
 
-    def copy_of(self, layer: Layer) -> Path | None:
-        """Makes an overlay elsewhere. Gives its place, or None."""
+    def _copy(self, layer: Layer) -> None:
+        """A rename never crosses a mount, so the placeholders lead to the copy itself."""
+        copy = self.places[layer.folder] = self._copies / layer.folder.name[:24]
+        self._copies.mkdir(exist_ok=True)
+        options = "-RP", "--preserve=mode,timestamps,links", "--reflink=auto"
+        done = subprocess.run(["cp", *options, layer.folder, copy], capture_output=True)
+        if done.returncode:
+            raise OSError(done.stderr.decode(errors="replace").partition("\n")[0])
+        if self._namespace:  # `install` may have written the layer's own path into its scripts
+            self._namespace.mount(copy, layer.folder, "", _BIND, "")
+            self.covered.append(layer.folder)
+
+    def refused_by_an_overlay(self, paths: Iterable[str]) -> str:
+        """Takes the paths of the renames that have failed with EXDEV, and names one of a layer."""
+        for path in paths:
+            found = resolve(os.path.dirname(path), self.place_of)  # noqa: PTH120
+            for folder in {*self.covered} - self.places.keys():
+                if found.is_relative_to(self.place_of(str(folder))):
+                    _never_overlaid.add(folder)
+                    return Path(path).name
+        return ""
+
+    def root_of(self, layer: Layer) -> Path | None:
+        """Makes an overlay for one process of an image, as a container has. Gives its place."""
         own = self._new_folder()
         (root := own / "root").mkdir(parents=True)
         return root if self._mount_overlay(layer, own, root) else None
@@ -54,8 +104,6 @@ class BuildView:
     def _mount_overlay(self, layer: Layer, own: Path, place: Path) -> bool:
         if self._namespace is None:
             return False
-        # By this name, testbed/clock/native/renames.c knows where to make up for a failed rename.
-        name = "winnow-build" if place == layer.folder else "overlay"
         upper, work = own / "upper", own / "work"
         folders = {"lowerdir": layer.folder, "upperdir": upper, "workdir": work}
         options = [f"{name}={_escaped(path)}" for name, path in folders.items()]
@@ -64,7 +112,7 @@ class BuildView:
         for folder in (upper, work):
             folder.mkdir(parents=True, exist_ok=True)
         try:
-            self._namespace.mount(name, place, "overlay", 0, ",".join(options))
+            self._namespace.mount("overlay", place, "overlay", 0, ",".join(options))
         except OSError:
             return False
         # The kernel lets nobody into these, which would slow measuring and removing them.

@@ -165,11 +165,15 @@ class ComposeFile:
         kind = ""
         if not isinstance(volume, str):
             kind, mode = volume.get("type", ""), "ro" if _is_true(volume.get("read_only")) else ""
+            if options := volume.get("volume"):
+                self.left_out.append(f"{name}: the options {options} of {volume.get('target')}")
             volume = f"{volume.get('source', '')}:{volume.get('target', '')}:{mode}"
         parts = self._filled(name, volume).split(":")
         source, place = parts[:2] if parts[1:] else ("", parts[0])
         if "ro" in ",".join(parts[2:]).split(","):
             self.left_out.append(f"{name}: that {place} is read-only")
+        if "nocopy" in ",".join(parts[2:]).split(","):
+            self.left_out.append(f"{name}: that {place} begins empty")
         if kind not in ("", "volume", "bind"):
             self.left_out.append(f"{name}: the {kind} at {place}")
             return None

@@ -156,7 +156,9 @@ class Replayer:
         code would go unnoticed.
         """
         is_real_time = self._options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
-        was_traced = self._target.unfrozen or self._trace.summary.skipped_s
+        was_traced = self._target.unfrozen or (
+            self._trace.summary.skipped_s and self._trace.header.flushes_lines  # which came later
+        )
         is_recorded_build = self._target == self._trace.header.target
         return is_real_time and self._may_trace and is_recorded_build and not was_traced
 
@@ -245,7 +247,7 @@ class Replayer:
                 # A neighbour can wait for minutes, so it cannot be made again in real time.
                 if plan.is_neighbour:
                     run.require_true_clocks()
-                elif run.testbed.clock.has_misled:
+                elif run.testbed.clock.has_misled or (asked is None and run.needs_real_time()):
                     raise SkippedTooSoonError
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()

@@ -8,6 +8,7 @@ import resource
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
@@ -83,7 +84,6 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
-        workspace.freeze_build(self.namespaces)
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
@@ -131,7 +131,9 @@ class Deployment:
             wiring.is_private,
             options.notes_opened_files,
             workspace.clock_file if target.images else None,
+            lambda: workspace.has_a_huge_build,
         )
+        workspace.freeze_build(self.namespaces, self.clock)
         if self.namespaces:
             self.poller.core_waits.include(self.namespaces.pid)
         around = Surroundings(
@@ -144,7 +146,6 @@ class Deployment:
             self._note_lost_state,
             wiring,
             self._note_unsure_output,
-            workspace.refused_names.env if workspace.view.covered else {},
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, workspace, addresses, around)))
@@ -303,12 +304,27 @@ class Deployment:
         of_the_network = self.network.why_unfaithful or self.proxy.why_unfaithful
         return of_the_network or self.clock.why_unfaithful()
 
+    def why_time_shows(self) -> str:
+        """Says how the run can have seen that time was skipped, or is empty. Files are left out
+        where a violation cannot be confirmed at once, as on a worker, whose sandbox shares none.
+        """
+        own = self.workspace.folder, *self.workspace.view.covered
+        return self.clock.why_time_shows(own if self.options.settles_doubt else [Path("/")])
+
+    def share_folders(self) -> None:
+        """Brings the two working folders of an upgrade up to date with each other."""
+        members = self.supervisor.members
+        lately_alive = (it for it in members if it.is_alive or it.id in self._crashed)
+        self.workspace.folders.share({each.own_context.folder for each in lately_alive})
+
     def require_a_fair_network(self, failure: str) -> None:
         """Ends the run with no verdict if Winnow's network or full disk may excuse this failure."""
         members = (each for each in self.supervisor.members if each.id in self._crashed)
-        crashed = {each.own_context.folder: each.log_tail for each in members}
+        crashed = {each.own_context.folder for each in members}
+        self.share_folders()
         of_files = self.full_disks.doubt or self.workspace.folders.doubt(crashed)
-        if why := self.proxy.why_to_blame() or self.why_unfaithful() or of_files:
+        of_clocks = self.why_unfaithful() or self.clock.why_a_change_is_unseen()
+        if why := self.proxy.why_to_blame() or of_clocks or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def restart_the_crashed(self) -> None:

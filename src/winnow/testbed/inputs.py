@@ -32,6 +32,7 @@ def act(testbed: Testbed, line: Line) -> bool:
         raise ControllerError(
             f"{line.do} needs Winnow's timekeeper, but {why}", Reason.INPUT_FAILED
         )
+    testbed.share_folders()
     testbed.full_disks.last_input_s = testbed.now_s
     changed = testbed.referee.outages.across_input(line, lambda: _act(testbed, line))
     if changed:
@@ -93,6 +94,7 @@ def finish(testbed: Testbed, line: Line) -> None:
             _stop(testbed, testbed.machines[replica], line.process)
         case Line(do="controller-upgrade", replica=int(replica)):
             _stop(testbed, testbed.machines[replica], line.process)
+            testbed.share_folders()
             testbed.machines[replica].upgrade(line.process)
             testbed.supervisor.start(replica, line.process)
             testbed.stir()

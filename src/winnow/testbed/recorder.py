@@ -98,7 +98,7 @@ def _record_on_a_true_clock(
     """Returns the summary, and the lines that were played."""
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
-    # It is still traced, which flushes its lines, makes its renames and notes its files.
+    # It is still traced, which flushes its lines and notes its files.
     options = replace(options, real_time=True, orders_timers=True)
     return _record(header, lines, out, options, on_verdict)
 
@@ -120,9 +120,10 @@ def _record(
         try:
             run.start()
         except StartError:
-            if not (run.testbed.clock.has_misled and may_begin_anew):
-                raise
-        if run.testbed.clock.has_misled and may_begin_anew:
+            if may_begin_anew and run.needs_real_time(has_failed=True):
+                raise SkippedTooSoonError from None
+            raise
+        if may_begin_anew and run.needs_real_time():
             raise SkippedTooSoonError
         if not run.is_over:
             player, opening = Player(run, gate, names), header.opening or SETTLE
@@ -135,7 +136,7 @@ def _record(
             if isinstance(source, Generator):
                 source.close()  # now, while it can still read the last records
         # A fuzzer that has begun has learned from the run, and cannot start again.
-        if run.testbed.clock.has_misled and may_begin_anew and isinstance(lines, list):
+        if may_begin_anew and isinstance(lines, list) and run.needs_real_time():
             raise SkippedTooSoonError
         run.require_true_clocks(" (use --real-time)")
         if options.stands_alone:

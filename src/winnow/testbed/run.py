@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from winnow.builds.layers import Reading
 from winnow.builds.records import UnfrozenFiles
+from winnow.builds.store import PROVIDED_VARIABLE
 from winnow.builds.trees import ProvidedTree
 from winnow.builds.working_trees import cut_to_fit, first_change, unfrozen_among
 from winnow.diagnosis.diagnose import with_diagnosis
@@ -81,9 +82,9 @@ _LATER_CODE = (
     "this was not the recorded build: the controller read {}, which has changed since (undo the "
     "change, or test today's code with --target; a trace keeps only `files` and the bundle)"
 )
-_REFUSED_RENAME = (
-    'the controller could not rename or link "{}", since {{bundle}} and {{installed}} are overlays '
-    "(do that in `install`, or within {{state_dir}})"
+_UNSEEN_CODE = (
+    "the violation stayed away, but the controller may have read code that has changed since the "
+    "recording, and Winnow cannot see its files: {} (test today's code with --target)"
 )
 _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
@@ -134,7 +135,7 @@ class Run:
         self._hang: str | None = ""  # the latest answer of `find_hang`
         self._failed_inputs = FailedInputs(testbed.options.may_fail)
         self._strain: Strain | None = None
-        self._refused_rename = ""
+        self._why_time_shows = ""  # known once it has stopped, if it has a violation
         self._usage_before = Usage.so_far()
 
     @property
@@ -395,12 +396,8 @@ class Run:
         if self._strain:
             return self._strain
         stalls, is_disk_full = self.testbed.upsetting_stalls, self.testbed.workspace.is_disk_full()
-        if self.testbed.workspace.view.covered:
-            with suppress(ControllerError):  # a timekeeper's death has been reported already
-                self._refused_rename = self.testbed.clock.refused_rename()
-            if not self.testbed.clock.tracing:
-                said = (line.text for line in self.testbed.recording.output)
-                self._refused_rename = self.testbed.workspace.refused_names.first(said)
+        with suppress(ControllerError):  # a timekeeper's death has been reported already
+            self._why_time_shows = self.testbed.why_time_shows() if self.violation else ""
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
@@ -413,6 +410,11 @@ class Run:
     def doubt(self, *, was_odd: bool) -> Trouble | None:
         """Ends the controller, and says how the machine may have caused its violation."""
         trouble = self.stop().doubt(was_odd=was_odd)
+        is_a_neighbour = self.testbed.options.is_varied  # a search confirms its other hits itself
+        if self._why_time_shows and (self.header.made_by != "replay" or is_a_neighbour):
+            trouble = Trouble(
+                Reason.SKIPPED_TIME, f"time was skipped though {self._why_time_shows}"
+            )
         return _SHORT_OF_MEMORY if self.testbed.crashed_short_of_memory else trouble
 
     def _explained(self, seen: RunOutcome) -> RunOutcome:
@@ -523,9 +525,6 @@ class Run:
             summary = replace(summary, obstacle=self._explained(summary.obstacle))
         if summary.violation or summary.obstacle:
             self.require_undamaged_build()
-            failure = f'"{violation.invariant}" did not hold' if violation else summary.unjudged
-            if error := self.unconfirmed(failure):
-                raise error
         summary = self._with_unfrozen_files(summary)
         on_verdict(summary)
         self._complete_trace(summary, attachments or {})
@@ -554,10 +553,22 @@ class Run:
         """Keeps a run that has ended from passing, if it has met later code outside its build."""
         recorded = self._recorded_files
         opened = self.testbed.clock.opened_files() if recorded else {}
+        why = ""
         if changed := recorded and first_change(recorded, opened, self.testbed.workspace.folder):
             self.testbed.recording.warn(why := _LATER_CODE.format(changed))
-            if not (self.violation or self.obstacle):
-                self.obstacle = RunOutcome(Reason.LATER_CODE, why)
+        elif recorded and not (opened or self.header.target.unfrozen):
+            # A worker has no working tree. Elsewhere, only a traced run can show that none is read.
+            is_blind = (
+                self.testbed.options.notes_opened_files and PROVIDED_VARIABLE not in os.environ
+            )
+            why = _UNSEEN_CODE.format(self.testbed.clock.obstacle) if is_blind else ""
+        if why and not (self.violation or self.obstacle):
+            self.obstacle = RunOutcome(Reason.LATER_CODE, why)
+
+    def needs_real_time(self, *, has_failed: bool = False) -> bool:
+        """Whether the run proves nothing, and a run in real time would."""
+        has_failed = has_failed or self.violation is not None
+        return self.testbed.clock.has_misled or bool(has_failed and self.testbed.why_time_shows())
 
     def require_true_clocks(self, advice: str = "") -> None:
         """Takes the verdict from a run in which skipped time may have caused or hidden a bug."""
@@ -576,12 +587,6 @@ class Run:
         was_private = self.testbed.workspace.view.is_private
         if damage := self._build.damage(local_supplies(), reading, was_private=was_private):
             raise ControllerError(f"the run does not count: {damage}", Reason.TESTBED_FAILED)
-
-    def unconfirmed(self, failure: str) -> ControllerError | None:
-        """The error to end with instead, if an overlay has refused what a plain folder allows."""
-        self.stop()
-        text = f"{_REFUSED_RENAME.format(self._refused_rename)}. That may explain this: {failure}"
-        return ControllerError(text, Reason.UNCONFIRMED) if self._refused_rename else None
 
     def summary_after(self, error: RunOutcome) -> Summary:
         """Sums up a run that an error has ended, with any violation that it had seen."""
@@ -673,8 +678,6 @@ def _ended_by(error: InvariantError | ControllerError, run: Run) -> ControllerEr
     try:
         if explained.reason.ending != "lost":
             run.require_undamaged_build()
-            if explained.reason is not Reason.UNCONFIRMED:
-                explained = run.unconfirmed(str(explained)) or explained
     except ControllerError as damage:
         explained = damage
     explained.is_at_start = not run.testbed.health.has_started

@@ -14,7 +14,6 @@ What a replica's silence means is decided in health/, and what is violated in ju
 """
 
 from collections.abc import Callable
-from contextlib import nullcontext
 from math import inf
 from pathlib import Path
 
@@ -294,8 +293,10 @@ class Testbed(Deployment):
         wants_pid = any("{pid}" in word for word in command)
         if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
             pid = next(iter(main.pids()), None)
-        self.workspace.folders.share()
-        return self._await_command(main.run(command, pid, context=context), is_overdue)
+        self.share_folders()
+        process = self._await_command(main.run(command, pid, context=context), is_overdue)
+        self.share_folders()
+        return process
 
     def run_command_of(
         self, input_name: str, number: int, command: tuple[str, ...], is_refusable: bool = False
@@ -303,9 +304,7 @@ class Testbed(Deployment):
         """Runs an input's command as `run_command` does, and notes how it has fared."""
         was_running = self.machines[number].is_running
         may_be_refused = is_refusable or not (self.is_whole() and self.are_all_in_service)
-        is_old = any(it.build is not self.target for it in self.machines[number].members.values())
-        with self.workspace.folders.watching_a_command() if is_old else nullcontext():
-            process = self.run_command(number, command)
+        process = self.run_command(number, command)
         if was_running or process.exit_status == 0:  # it may need a process that a fault has ended
             add_fates(self.commands, [(input_name, fate_of(process.exit_status, may_be_refused))])
         return process

@@ -62,6 +62,8 @@ class Reason(StrEnum):
     # A violation was seen, which the machine or the skipping of idle time may have caused, and no
     # sound replay has shown it.
     UNCONFIRMED = "unconfirmed", "unknown"
+    # Only as a trouble: idle time was skipped, and the run may have seen that.
+    SKIPPED_TIME = "skipped-time", "unknown"
     # A replay on another build showed the bug, but gave its inputs otherwise than that build asks.
     UNFIT_JUDGE = "unfit-judge", "unknown"
     LATER_CODE = (

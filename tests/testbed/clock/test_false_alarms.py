@@ -2,8 +2,13 @@
 
 import os
 import signal
+import socket
 import subprocess
 import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -12,8 +17,11 @@ from msgspec.structs import replace
 from tests.minimize.toy import cuts, make_target, winnow
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
+from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
+from winnow.trace.events import Summary
 from winnow.trace.file import read_trace
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -328,22 +336,86 @@ def test_a_controller_that_keeps_a_late_starters_stat_open_is_not_blamed(tmp_pat
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its answer comes in real time")
+@pytest.fixture
+def asks_outside(tmp_path: Path) -> Iterator[Path]:
+    """A correct target, whose questions in a file another program answers within a second."""
+    code = f"""
+        def react(switch):
+            if len(down) == 1:
+                open("{tmp_path}/question", "w").close()
+                time.sleep(3)
+                assert not os.path.exists("{tmp_path}/question"), "nobody has answered"
+    """
+    file = make_target(tmp_path / "toy", code) / "target.toml"
+    file.write_text(file.read_text().replace("grace = 0.5", "grace = 4"))
+    script = "while sleep 0.1; do [ ! -e question ] || (sleep 0.9; rm question); done"
+    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path) as outside:
+        yield file
+        outside.kill()
+
+
 def test_a_controller_that_asks_an_outside_program_through_a_file_is_not_blamed(
+    asks_outside: Path, tmp_path: Path
+) -> None:
+    require_clean_on_both_clocks(asks_outside, tmp_path)
+
+
+def _fuzzed(target: Path, trace: Path) -> Summary:
+    lines, options = (
+        [Line("link-down", a=1, b=2)],
+        Options(watches_out_grace=True, settles_doubt=True),
+    )
+    ring = load_topology("ring:4")
+    return record(load_target(target), ring, lambda _: lines, trace, options, made_by="fuzz")
+
+
+def test_a_fuzzers_failure_that_only_skipping_causes_keeps_its_trace_and_has_no_verdict(
+    asks_outside: Path, tmp_path: Path
+) -> None:
+    outcome = _fuzzed(asks_outside, trace := tmp_path / "run.trace").outcome
+    assert outcome.reason is Reason.UNCONFIRMED and f"{tmp_path}/question" in outcome.detail
+    assert read_trace(trace).summary.violation
+
+
+def test_a_true_failure_that_could_have_seen_the_skipping_counts_once_it_has_come_in_real_time(
     tmp_path: Path,
 ) -> None:
     code = f"""
-        def react(switch):
-            open("{tmp_path}/question", "w").close()
-            time.sleep(1.5)
-            assert not os.path.exists("{tmp_path}/question"), "nobody has answered"
+        open("{tmp_path}/log", "a").write("x")
+        time.sleep(1)
+        def react(switch): 1 / 0
     """
-    script = "while sleep 0.1; do [ ! -e question ] || (sleep 0.9; rm question); done"
-    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path) as outside:
-        try:
-            require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
-        finally:
-            outside.kill()
+    summary = _fuzzed(make_target(tmp_path / "toy", code), tmp_path / "run.trace")
+    assert summary.outcome.reason is Reason.VIOLATION and summary.skipped_s
+    assert len((tmp_path / "log").read_text()) > 1
+
+
+def test_a_controller_that_asks_an_outside_program_by_a_datagram_is_not_blamed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_NETWORK", "shared")
+    with socket.socket(type=socket.SOCK_DGRAM) as outside:
+        outside.bind(("127.0.0.1", 0))
+        outside.settimeout(0.1)
+        code = f"""
+            (asker := socket.socket(type=socket.SOCK_DGRAM)).settimeout(2)
+            asker.sendto(b"?", {outside.getsockname()})
+            asker.recv(1)
+            def react(switch): pass
+        """
+
+        def answer() -> None:
+            while not checked.done():
+                with suppress(TimeoutError):
+                    _, asker = outside.recvfrom(1)
+                    time.sleep(0.5)
+                    outside.sendto(b"!", asker)
+
+        with ThreadPoolExecutor() as pool:
+            target = make_target(tmp_path / "toy", code)
+            checked = pool.submit(require_clean_on_both_clocks, target, tmp_path)
+            answer()
+        checked.result()
 
 
 def test_a_controller_that_counts_the_overruns_of_a_timer_is_not_blamed(tmp_path: Path) -> None:

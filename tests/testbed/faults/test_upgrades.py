@@ -28,7 +28,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.processes import ProcessSpec
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import Target, TargetFile
 from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -178,41 +178,19 @@ _REPLACES = "Path(sys.argv[1]).touch(); os.replace(sys.argv[1], 'epoch')"
 _WITH_NO_LINKS = [
     "import shutil; os.path.exists(it := sys.argv[1]) and shutil.rmtree(it); os.mkdir(it)",
     "os.open(sys.argv[1], os.O_CREAT | os.O_NOFOLLOW)",
+    "os.path.islink(it := sys.argv[1]) and os._exit(1); open(it, 'w')",
 ]
 
 
-@pytest.mark.parametrize("start", _WITH_NO_LINKS, ids=["a folder", "a file"])
-def test_a_sole_replica_finds_its_own_files_and_no_links_after_an_upgrade(
-    tmp_path: Path, start: str
+@pytest.mark.parametrize("replicas", [1, 2])
+@pytest.mark.parametrize("start", _WITH_NO_LINKS, ids=["a folder", "a file", "in silence"])
+def test_a_replica_finds_its_own_files_and_no_links_after_an_upgrade(
+    tmp_path: Path, start: str, replicas: int
 ) -> None:
-    assert verdict_of(run(tmp_path, _both_builds(start), UPGRADE)) == "clean"
+    assert verdict_of(run(tmp_path, _both_builds(start, replicas=replicas), UPGRADE)) == "clean"
 
 
-@pytest.mark.parametrize("start", _WITH_NO_LINKS, ids=["a folder", "a file"])
-def test_a_replica_that_dies_of_one_of_winnows_links_is_not_blamed(
-    tmp_path: Path, start: str
-) -> None:
-    with pytest.raises(ControllerError, match="only links"):
-        run(tmp_path, _both_builds(start, replicas=2), UPGRADE)
-
-
-def test_a_replaced_file_that_the_other_build_never_opens_excuses_no_crash(tmp_path: Path) -> None:
-    kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
-    trace = run(tmp_path, _both_builds(_REPLACES, replicas=2), UPGRADE, SETTLE, kill)
-    assert verdict_of(trace) == "crash"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows whose each file is")
-def test_a_replica_that_dies_in_silence_of_one_of_winnows_links_is_not_blamed(
-    tmp_path: Path,
-) -> None:
-    target = _both_builds(
-        "os.path.islink(it := sys.argv[1]) and os._exit(1); open(it, 'w')", replicas=2
-    )
-    assert verdict_of(run(tmp_path, target, UPGRADE)) == "clean"
-
-
-def test_no_build_is_blamed_once_a_rename_has_given_each_its_own_file(tmp_path: Path) -> None:
+def test_only_the_build_that_saw_a_replaced_file_late_is_not_blamed(tmp_path: Path) -> None:
     reads = "signal.signal(signal.SIGHUP, lambda *_: open('epoch') and os._exit(1))"
     target = _both_builds(f"{_REPLACES}; {reads}", replicas=2)
     kill = {"do": "run", "replica": 1, "command": ["kill", "-HUP", "{pid}"]}
@@ -232,24 +210,37 @@ def _sharing(new_does: str, old_expects: str) -> Target:
 _MIXED = UPGRADE, SETTLE, {"do": "link-down", "a": 1, "b": 2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is linked only before a command")
 def test_the_old_build_sees_a_file_that_the_new_one_has_just_made(tmp_path: Path) -> None:
     target = _sharing("Path('a').touch()", "os.access('a', 0)")
     assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
 
 
-def test_a_build_is_not_blamed_if_it_says_that_it_lacks_a_file_of_the_others(
+def test_a_build_is_not_blamed_for_missing_a_file_that_has_come_and_gone_between_two_inputs(
     tmp_path: Path,
 ) -> None:
-    needs = "os.system('cat {}') == 0 or os._exit(1)".format
-    with pytest.raises(ControllerError, match='has written "a"'):
-        run(tmp_path, _sharing("Path('a').touch()", needs("a")), *_MIXED)
-    assert verdict_of(run(tmp_path, _sharing("Path('a').touch()", needs("ab")), *_MIXED)) == "crash"
+    target = _sharing("os.mkdir('lock'); os.rmdir('lock')", "False")
+    with pytest.raises(ControllerError, match="did not see it at once"):
+        run(tmp_path, target, *_MIXED)
 
 
-@pytest.mark.parametrize("dies", ["writeLoop()", "sys.exit('not a direct neighbour')"])
-def test_a_part_of_a_word_is_no_complaint_of_a_link(tmp_path: Path, dies: str) -> None:
-    assert verdict_of(run(tmp_path, _sharing(dies, "True"), UPGRADE)) == "crash"
+@pytest.mark.parametrize(
+    ("new_does", "old_expects"),
+    [("Path('a').touch(); 1 / 0", "True"), ("open('first', 'a').write('a log')", "False")],
+    ids=["of the build that has made it", "beside a file that has only grown"],
+)
+def test_a_file_excuses_no_crash_of_a_build_that_has_seen_it(
+    tmp_path: Path, new_does: str, old_expects: str
+) -> None:
+    assert run(tmp_path, _sharing(new_does, old_expects), *_MIXED).summary.violation
+
+
+def test_each_build_keeps_its_own_files_and_gets_what_is_made_beside_the_others(
+    tmp_path: Path,
+) -> None:
+    old = replace(OLD, files=(*OLD.files, TargetFile("data/old", b"")))
+    old = replace(old, prepare=("touch", "data/made"))
+    new = patched(router(), "HABITS = ", "assert os.listdir('data') == ['made']; HABITS = ")
+    assert verdict_of(run(tmp_path, upgraded_from(old, new), UPGRADE)) == "clean"
 
 
 def test_a_file_that_an_upgraded_build_makes_gets_no_twin_in_its_folder(tmp_path: Path) -> None:
@@ -267,7 +258,6 @@ def test_the_new_build_can_remove_a_file_of_the_old_one_and_take_its_name(tmp_pa
     assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has removed only a link")
 def test_a_file_of_the_old_builds_that_the_new_one_removes_is_gone_for_both(tmp_path: Path) -> None:
     target = _sharing("os.unlink('first')", "not os.access('first', 0)")
     assert verdict_of(run(tmp_path, target, *_MIXED)) == "clean"

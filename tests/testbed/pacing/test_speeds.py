@@ -10,6 +10,7 @@ import pytest
 
 from tests.testbed.clock.bench import Bench
 from tests.testbed.clock.test_timekeeper import LONG_S, WAITS, WAYS_TO_WAIT
+from winnow.testbed.clock.skipping import TIME_OF_DAY
 from winnow.testbed.pacing.speeds import speeds_for
 from winnow.testbed.policy import TimerOrder
 from winnow.testbed.processes.process import Process
@@ -96,5 +97,7 @@ def test_a_leaders_clock_is_left_alone_and_no_clock_is_fast_while_there_is_work(
 
 def test_an_overdue_restart_slows_every_clock_alike_and_only_while_there_is_work() -> None:
     everyone, orders = [ProcessId(0, "etcd"), ProcessId(1, "app")], [TimerOrder("*", None, 1, True)]
-    assert speeds_for(orders, everyone, bool, is_idle=False) == dict.fromkeys(everyone, 1 / 8)
+    assert speeds_for(orders, everyone, bool, is_idle=False) == dict.fromkeys(
+        [*everyone, TIME_OF_DAY], 1 / 8
+    )
     assert speeds_for(orders, everyone, bool, is_idle=True) == {}

@@ -14,7 +14,12 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from winnow.builds.store import INSTALLS_VARIABLE, PROVIDED_VARIABLE, installs_folder
+from winnow.builds.store import (
+    COPY_ROOM_VARIABLE,
+    INSTALLS_VARIABLE,
+    PROVIDED_VARIABLE,
+    installs_folder,
+)
 from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
@@ -139,6 +144,7 @@ class Sandbox:
             "TMPDIR": home,
             INSTALLS_VARIABLE: str(installs_folder()),
             PROVIDED_VARIABLE: "1",
+            COPY_ROOM_VARIABLE: str(self.limits.disk_bytes // 4),
         }
 
     def command(

@@ -17,12 +17,13 @@ import struct
 import subprocess
 import tempfile
 import time
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
+from winnow.testbed.clock.outside_files import shared_among
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.output import LINE_BUFFERS
 from winnow.testbed.system.idleness import cpu_waits_s
@@ -33,13 +34,21 @@ from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 # If this is set to 1, no time is skipped. `--real-time` sets it, so that it reaches every child.
 REAL_TIME_VARIABLE = "WINNOW_REAL_TIME"
 TIMEKEEPER = Path(__file__).with_name("timekeeper")
+TIME_OF_DAY = None  # in the place of an owner, for the clocks that all processes share
 
 # The layouts of `struct request` and `struct answer` in native/main.c.
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
 _HAS_LEFT_OUT_A_PROGRAM, _BEGIN_A_BUILDS_START, _END_A_BUILDS_START = range(9, 12)
-_ANSWER = struct.Struct("=qqqqqiiq200s200s")
+_ANSWER = struct.Struct("=qqqqqqiiq200s")
+_LEFT_OUT_A_PROGRAM = 1
+_GAPS = {
+    _LEFT_OUT_A_PROGRAM: "a program, such as one of 32 bits, went by the machine's clock",
+    2: "a timer ran over while its signal was blocked",
+    4: "a datagram socket could have asked a program outside the run",
+    8: "this kernel's stamps on files are too coarse to tell their age",
+}
 _WAIT_FOR_A_START_MS, _MOST_WAITS_FOR_A_START = 10, 3000
 
 
@@ -61,17 +70,20 @@ class SkippingClock:
         # Set this after sending a process a signal, which can wake a thread that nothing else can.
         self.has_signalled = False
         self.seen_cpu_ns = 0  # that the run had used when it was last found asleep
-        # Whether it has flushed lines or made a rename, as no untraced run could have.
+        # Whether it has flushed lines, as no untraced run could have.
         self.has_helped = self.has_untraced_commands = False
         self._has_refused_abstract_call = self._has_jumped = False
-        self._is_starting_a_build = True
+        self._is_starting_a_build, self._has_changed_the_day = True, False
+        self._gaps, self._started_unix_s = 0, time.time()
         self._listing: int | None = None  # a file in which the timekeeper lists the opened files
-        self._listed = self._refused_name = b""
+        self._listed, self._notes_files = b"", False
+        # Takes the paths of the refused renames, and names one that a plain folder would allow.
+        self.blame_an_overlay: Callable[[Iterable[str]], str] = lambda _paths: ""
         self._awaited_s = 0.0  # how long Winnow has waited for the timekeeper's answers
         self._is_real_time = self._is_spoilt = self._has_adopted = False
         # The timekeeper makes this file if a process reads the uptime. See native/kernel_files.c.
         self._uptime = Path(tempfile.gettempdir(), f"winnow-uptime-{secrets.token_hex(6)}")
-        self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
+        self._paces: dict[Hashable, int] = {TIME_OF_DAY: 0}  # the timekeeper's numbers
         self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow
         self._day_shifts_s: dict[Hashable, float] = {}
 
@@ -83,6 +95,7 @@ class SkippingClock:
         has_private_networks: bool = False,
         notes_opened_files: bool = False,
         file: Path | None = None,
+        is_better_traced: Callable[[], bool] = lambda: False,
     ) -> None:
         """Starts the timekeeper, the program that skips the controller's idle time. It is not
         started if it would neither skip time, nor change any clock's speed, nor note any file.
@@ -90,11 +103,12 @@ class SkippingClock:
         It is told `winnows_ports`, so that it does not take a connection to one of them for one
         that leads outside the run. It keeps the clock in `file`, or else in System V memory.
         """
-        self._is_real_time = real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
-        if self._is_real_time and not (sets_speeds or notes_opened_files):
+        is_users_wish = os.environ.get(REAL_TIME_VARIABLE) == "1"
+        self._is_real_time, self._notes_files = real_time or is_users_wish, notes_opened_files
+        is_needed = not self._is_real_time or sets_speeds or notes_opened_files
+        if not is_needed and (is_users_wish or not is_better_traced()):
             return
-        if notes_opened_files:
-            self._listing = os.memfd_create("opened-files")
+        self._listing = os.memfd_create("opened-files")
         epoll, networks = self._poller.fileno(), "private" if has_private_networks else "shared"
         try:
             with self._far_end:
@@ -111,7 +125,7 @@ class SkippingClock:
                         *map(str, winnows_ports),
                     ],
                     stdin=self._far_end.fileno(),
-                    stdout=subprocess.DEVNULL if self._listing is None else self._listing,
+                    stdout=self._listing,
                     pass_fds=[epoll],
                     start_new_session=True,  # Ctrl-C is for Winnow alone
                 )
@@ -140,20 +154,39 @@ class SkippingClock:
     @property
     def _mode(self) -> str:
         mode = "pace" if self._is_real_time else "skip"
-        return mode if self._listing is None else f"{mode}+files"
+        return f"{mode}+files" if self._notes_files else mode
 
     @property
     def has_misled(self) -> bool:
         """Whether time was skipped before the controller was found to read a clock that stays
-        behind. The run then proves nothing, and should be made again in real time.
+        behind, or an overlay has refused it a rename. The run then proves nothing, and should be
+        made again in real time.
         """
         self._fetch_news()
-        return bool(self._is_spoilt)
+        if name := self.blame_an_overlay(self._paths_listed_as(b"x")):
+            self._give_up(f'the overlay on a large build refused to rename or link "{name}"')
+        return bool(self._is_spoilt or name)
 
-    def refused_rename(self) -> str:
-        """Names a file that could not be renamed or linked only since the build is an overlay."""
+    def why_time_shows(self, own_folders: Iterable[Path]) -> str:
+        """Says how the run can have seen that time was skipped. If it cannot, this is empty, and
+        only then does a failure count without having come in real time.
+
+        Any file outside `own_folders` that it writes may be a question to another program, and any
+        that has changed under it an answer.
+        """
+        if not self._poller.skipped_s:
+            return ""
         self._fetch_news()
-        return self._refused_name.partition(b"\0")[0].decode(errors="replace")
+        if gap := next((why for bit, why in _GAPS.items() if self._gaps & bit), ""):
+            return gap
+        shared = shared_among(self.opened_files(), own_folders, self._started_unix_s)
+        return shared and f"the file {shared} could be shared with a program outside the run"
+
+    def why_a_change_is_unseen(self) -> str:
+        """Says so if some program has lacked a jump or a slowing of the time of day."""
+        self._fetch_news()
+        is_unseen = self._has_changed_the_day and self._gaps & _LEFT_OUT_A_PROGRAM
+        return f"the time of day was changed, and {_GAPS[_LEFT_OUT_A_PROGRAM]}" if is_unseen else ""
 
     def may_have_refused_abstract_call(self) -> bool:
         """Whether a call to an abstract Unix socket was refused, or nobody was there to see it."""
@@ -168,9 +201,12 @@ class SkippingClock:
         """The absolute paths that the run has tried to open or execute, each with whether that was
         ever for writing. It is empty without `notes_opened_files`, or if nothing could be traced.
         """
+        read = dict.fromkeys(map(Path, self._paths_listed_as(b"r")), False)
+        return read | dict.fromkeys(map(Path, self._paths_listed_as(b"w")), True)
+
+    def _paths_listed_as(self, use: bytes) -> list[str]:
         self._read_listing()
-        entries = sorted(self._listed.split(b"\0")[:-1])  # so that "w" comes after "r"
-        return {Path(os.fsdecode(each[1:])): each.startswith(b"w") for each in entries}
+        return [os.fsdecode(it[1:]) for it in self._listed.split(b"\0")[:-1] if it[:1] == use]
 
     def _read_listing(self) -> None:
         if self._listing is not None:
@@ -188,7 +224,7 @@ class SkippingClock:
         The new process must then be given to `adopt`. Once any time has been skipped, every later
         process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
-        is_listing = self._listing is not None and self._has_adopted
+        is_listing = self._notes_files and self._has_adopted
         is_needed = self.is_keeping_time or self._poller.skipped_s or is_listing
         return f"{self.pids[0]}:{_filter_for(self._mode)}" if is_needed else ""
 
@@ -228,13 +264,14 @@ class SkippingClock:
     def set_speeds(self, speeds: dict[Hashable, float]) -> None:
         """Sets how many times as fast as normal each listed process's monotonic clock runs.
 
-        The keys are the owners that were given to `adopt`. All other clocks go back to normal
-        speed.
+        The keys are the owners that were given to `adopt`, or `TIME_OF_DAY`. All other clocks go
+        back to normal speed.
         """
         for owner in {*speeds, *self.speeds} if self.tracing else ():
             if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
+        self._has_changed_the_day |= TIME_OF_DAY in speeds
 
     def note_upgrade(self) -> None:
         """Call it before a process starts as another build, whose programs may lack this clock."""
@@ -275,7 +312,7 @@ class SkippingClock:
             )
             if shift_s != before_s:
                 self._ask(_SHIFT_TIME_OF_DAY, 0, self._pace_of(owner), 0, round(1e9 * shift_s), 0)
-                has_changed = self._has_jumped = True
+                has_changed = self._has_jumped = self._has_changed_the_day = True
         return has_changed
 
     def expect_refused_writes(self, owner: Hashable) -> None:
@@ -310,13 +347,11 @@ class SkippingClock:
     def _read_answer(self) -> bool:
         try:
             answer = self._socket.recv(_ANSWER.size)
-            lead_ns, is_yes, *news, self.seen_cpu_ns, obstacle, self._refused_name = _ANSWER.unpack(
-                answer
-            )
+            lead_ns, is_yes, *news, self.seen_cpu_ns, obstacle = _ANSWER.unpack(answer)
         except (OSError, struct.error):
             self._complain()
         self._poller.skipped_s = lead_ns / 1e9
-        self.opened_listeners, self.closed_listeners, *flags = news
+        self.opened_listeners, self.closed_listeners, self._gaps, *flags = news
         self._is_spoilt, self.has_helped, self._has_refused_abstract_call = flags
         if obstacle[0] and not self.obstacle:
             self._give_up(obstacle.partition(b"\0")[0].decode(errors="replace"))

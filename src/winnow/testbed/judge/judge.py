@@ -25,6 +25,7 @@ from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import unpack_files
+from winnow.trace.targets.upgrades import upgraded_from
 
 _TRIES = 4  # to ask the judge at a moment when the controller makes no file
 _CATCH_UP_EVERY_S = 0.1  # while a function is at work
@@ -99,7 +100,7 @@ class Judge:
         self, machines: Sequence[Machine], prepare: Prepare, write: WriteTemplates
     ) -> dict[str, dict[str, Versions]]:
         remove_folder(self._top)
-        unpack_files(self._author, self._twins[str(self._workspace.here)])
+        unpack_files(upgraded_from(None, self._author), self._twins[str(self._workspace.here)])
         for twin in self._twins.values():
             twin.mkdir(mode=0o700, exist_ok=True)
         write(self._author, self._twins.__getitem__)

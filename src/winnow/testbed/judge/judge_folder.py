@@ -23,13 +23,10 @@ from difflib import SequenceMatcher
 from pathlib import Path
 from typing import NamedTuple
 
-from winnow.trace.removal import remove_folder
+from winnow.testbed.system.twins import A_FOLDER, Inodes, carry, inodes_in, remove
 
-_A_FOLDER = -1  # in the place of an inode, since folders cannot be linked
 _LARGEST_TEXT_BYTES = 1 << 18
 _WORD = re.compile(rb"\w+|\W")
-
-_Inodes = dict[str, int]  # by relative paths, as text, since a target may have thousands of files
 
 
 class Version(NamedTuple):
@@ -52,7 +49,7 @@ class Versions(NamedTuple):
 
 
 def differences(live: Path, twin: Path) -> dict[str, Versions]:
-    paths = _inodes_in(live).keys() | _inodes_in(twin).keys()
+    paths = inodes_in(live).keys() | inodes_in(twin).keys()
     both = ((path, Versions(_read(live / path), _read(twin / path))) for path in paths)
     return {path: pair for path, pair in both if pair.builds != pair.judges}
 
@@ -97,11 +94,11 @@ class JudgeFolder:
     def catch_up(self, has_just_asked: bool = False) -> str:
         """Brings in what the run has changed, and names one such file, if there is any."""
         now = self._shareable(self._live)
-        changed = _carry(self._live, self._twin, self._shared, now)
+        changed = carry(self._live, self._twin, self._shared, now)
         for path in changed if has_just_asked else ():
-            if _A_FOLDER not in (now.get(path, _A_FOLDER), self._shared.get(path, _A_FOLDER)):
+            if A_FOLDER not in (now.get(path, A_FOLDER), self._shared.get(path, A_FOLDER)):
                 # A symbolic link follows that, but is no default, since `grep -r` passes over it.
-                _remove(self._twin / path)
+                remove(self._twin / path)
                 (self._twin / path).symlink_to(self._live / path)
                 self._restless.add(path)
                 del now[path]
@@ -116,18 +113,18 @@ class JudgeFolder:
         contested = {path for path, _ in live.items() ^ self._shared.items()}
         now = {path: inode for path, inode in now.items() if path not in contested}
         now |= {path: self._shared[path] for path in contested & self._shared.keys()}
-        _carry(self._twin, self._live, self._shared, now)
+        carry(self._twin, self._live, self._shared, now)
         self._shared = now
 
     def let_go(self) -> None:
         """Removes the hard links, until it next catches up."""
-        folders = {path: inode for path, inode in self._shared.items() if inode == _A_FOLDER}
-        _carry(self._live, self._twin, self._shared, folders)
+        folders = {path: inode for path, inode in self._shared.items() if inode == A_FOLDER}
+        carry(self._live, self._twin, self._shared, folders)
         self._shared = folders
 
-    def _shareable(self, folder: Path) -> _Inodes:
+    def _shareable(self, folder: Path) -> Inodes:
         apart = self._own.keys() | self._own_folders | self._restless
-        return {path: inode for path, inode in _inodes_in(folder).items() if path not in apart}
+        return {path: inode for path, inode in inodes_in(folder).items() if path not in apart}
 
     def _merge(self, path: str) -> bool:
         """Gives the judge's version of a file the run's changes. Returns whether there were any."""
@@ -156,34 +153,6 @@ def _with_the_runs_changes(prepared: Versions, now: Version | None) -> Version |
         if tag != "equal" and (block := next(around, None)):
             merged[start - block.a + block.b : end - block.a + block.b] = ours[first:last]
     return now._replace(content=b"".join(merged))
-
-
-def _carry(source: Path, to: Path, before: _Inodes, now: _Inodes) -> set[str]:
-    """Makes in one folder the changes that have been made in another, and returns their paths."""
-    changed = {path for path, _ in before.items() ^ now.items()}
-    # Removals come first, while no link that has replaced a folder can lead them elsewhere.
-    for path in (*sorted(changed - now.keys(), reverse=True), *sorted(changed & now.keys())):
-        # The controller goes on running, and may have changed a file since it was seen.
-        with suppress(FileNotFoundError, NotADirectoryError, FileExistsError):
-            _remove(to / path)
-            if now.get(path) == _A_FOLDER:
-                (to / path).mkdir()
-            elif path in now:
-                os.link(source / path, to / path, follow_symlinks=False)
-    return changed
-
-
-def _inodes_in(top: Path) -> _Inodes:
-    inodes, folders = {}, [""]
-    for folder in folders:
-        with suppress(OSError), os.scandir(top / folder) as entries:
-            for entry in entries:
-                if not entry.is_dir(follow_symlinks=False):
-                    inodes[folder + entry.name] = entry.inode()
-                elif entry.name != "__pycache__":  # which holds one side's own code
-                    inodes[folder + entry.name] = _A_FOLDER
-                    folders.append(f"{folder}{entry.name}/")
-    return inodes
 
 
 def _stamp_of(file: Path) -> object:
@@ -216,10 +185,3 @@ def _write(file: Path, version: Version | None) -> None:
             file.chmod(version.mode)
         else:
             file.symlink_to(os.fsdecode(version.content))
-
-
-def _remove(path: Path) -> None:
-    if path.is_dir() and not path.is_symlink():
-        remove_folder(path)
-    else:
-        path.unlink(missing_ok=True)

@@ -14,7 +14,7 @@ Raft gives no vote until its own clock says that the old leader has been silent 
 Where no election is to come at all, that does not matter, and the clocks run at half speed.
 
 These rules keep that from making a sound controller fail. Only the monotonic clock is changed,
-which no two machines can compare, and never the time of day. The clock of a leader that is in
+which no two machines can compare. The clock of a leader that is in
 service is left alone, and the winner is then not hurried at all, or it would take its live peers
 for dead. While a leader that is cut off still lives, the winner's clock only makes up for the time
 that it has lost since anyone could hear from that leader, and its rivals are slowed instead. So by
@@ -23,13 +23,14 @@ No clock runs fast while any process has work to do, so no request times out whi
 being worked out. And `grace` is lengthened by all the time that one clock has gained on another.
 
 A scenario may also name the timers of all processes, to make up for a restart that takes longer
-than it did in the recording. Every clock is then slowed alike, a leader's too, and only while some
-process is busy. To the controller that looks like a faster processor.
+than it did in the recording. Every clock is then slowed alike, a leader's and the time of day too,
+and only while some process is busy. To the controller that looks like a faster processor.
 """
 
 from collections.abc import Callable, Container, Hashable, Iterable, Mapping, Sequence
 from types import MappingProxyType
 
+from winnow.testbed.clock.skipping import TIME_OF_DAY
 from winnow.testbed.policy import TimerOrder
 from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.scenarios.lines import ALL_PROCESSES
@@ -87,4 +88,6 @@ def speeds_for(
             if order.is_due and (order.winner, order.process) == process:
                 speed = _WINNERS_ADVANTAGE * others_speed
         speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
+    if is_overdue and not is_idle:
+        speeds[TIME_OF_DAY] = 1 / _WINNERS_ADVANTAGE
     return {process: speed for process, speed in speeds.items() if speed != 1}

@@ -32,10 +32,10 @@ class Machine:
         shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
         self._specs = _specs_on(number, layout)
-        new_root = partial(ImageRoot, workspace, layout, number)
         for spec in self._specs.values():
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
+            new_root = partial(ImageRoot, workspace, layout, process)
             self.members[spec.name] = Member(
                 process, spec, shared | own, around, workspace.view.place_of, new_root
             )
@@ -47,10 +47,8 @@ class Machine:
 
     def upgrade(self, process: str | None) -> None:
         """Makes these processes start as the target's own build from now on."""
-        around = self.main.around
-        is_of_all = len(self.named(process)) == len(around.wiring.processes)
-        self._workspace.folders.note_upgrade(around.poller, is_of_all=is_of_all)
-        around.clock.note_upgrade()
+        self._workspace.folders.note_upgrade()
+        self.main.around.clock.note_upgrade()
         for member in self.named(process):
             member.run_as(member.around.target, self._specs[member.id.name], member.placeholders)
 

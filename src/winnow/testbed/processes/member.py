@@ -5,6 +5,7 @@ stopped.
 import os
 import signal
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -46,7 +47,6 @@ class Surroundings(NamedTuple):
     on_lost_state: Callable[[ProcessId, str, str], None]
     wiring: ProcessWiring
     on_unsure_output: Callable[[ProcessId, str], None]
-    own_env: Mapping[str, str]  # for Winnow's preloaded library
 
 
 class CommandContext(NamedTuple):
@@ -55,6 +55,13 @@ class CommandContext(NamedTuple):
     env: Mapping[str, str]
     placeholders: Mapping[str, str]
     folder: Path
+
+
+def _identity_of(path: Path) -> object:
+    """The two builds of an upgrade have one log under two paths."""
+    with suppress(OSError):
+        return (found := path.stat()).st_dev, found.st_ino
+    return path
 
 
 @dataclass(eq=False)
@@ -109,6 +116,7 @@ class Member:
         # A relative path starts from the process's working folder.
         folder = Path(spec.image.folder) if spec.image else here
         paths = (str(folder / expand(each, placeholders)) for each in spec.logs)
+        paths = (self._root.inside(each) if self._root else each for each in paths)
         self._follow_logs([partial(resolve, path, place_of) for path in paths])
         port = spec.ready.port
         dial = around.wiring.dial(self.id, int(placeholders[f"{port}_port"])) if port else None
@@ -118,8 +126,8 @@ class Member:
 
     def _follow_logs(self, finders: Sequence[Callable[[], Path]]) -> None:
         """A file that the build before has logged to is read on from where it was."""
-        earlier, self.logs = {log.find(): log for log in self.logs}, []
-        for place, find in {find(): find for find in finders}.items():
+        earlier, self.logs = {_identity_of(log.find()): log for log in self.logs}, []
+        for place, find in {_identity_of(find()): find for find in finders}.items():
             if not (log := earlier.pop(place, None)):
                 readers = self._read_logged_line, self._read_late_line, self._read_unsure_line
                 log = LogFile(find, *readers)
@@ -187,10 +195,12 @@ class Member:
         """
         context, added = context or self._context, self.around.options.env
         root = self._root if (is_own or in_image) and command[0] != "{python}" else None
+        if root:
+            self._fill_volumes(root)
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
         pinned = self.spec.image.variables if root and self.spec.image else {}
-        env |= {**self._seeds, **pinned, **context.env, **self.around.own_env}
+        env |= {**self._seeds, **pinned, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}
         if root and self.is_alive and not is_own and (pids := self.pids()):
             env[FELLOW_VARIABLE] = str(pids[0])
@@ -198,6 +208,9 @@ class Member:
         values = {**context.placeholders, "pid": str(pid or "none")}
         written = (*self.around.options.wrapper, *command)
         words = [expand(word, values) for word in written]
+        if root:
+            words = [*map(root.inside, words)]
+            env |= {name: root.inside(env[name]) for name in (*context.env, *added)}
         on_line = self._read_line if is_own else lambda line: None
         poller, clock = self.around.poller, self.around.clock
         entrance = self.around.wiring.entrance(
@@ -207,6 +220,11 @@ class Member:
         return Process(
             words, env, context.folder, poller, clock, on_line, self.id, entrance, flushes, is_own
         )
+
+    def _fill_volumes(self, root: ImageRoot) -> None:
+        for volume in root.fill_new_volumes():
+            for log in (each for each in self.logs if each.find().is_relative_to(volume)):
+                log.note_wipe() if log.has_existed else log.pass_over()
 
     def start(self) -> None:
         self.started_s = self.around.poller.tick()
@@ -237,14 +255,17 @@ class Member:
         empty_folder(Path(self.placeholders["data_dir"]))
         if self._root:
             self._root.wipe_volumes()
-            for log in self.logs:
-                log.note_wipe()
+            self._fill_volumes(self._root)
 
     def tell_to_stop(self) -> None:
-        """Sends SIGTERM to the process and all that it has started, as systemd would."""
+        """Sends SIGTERM to the process and all that it has started, as systemd would. In an image,
+        only the first process gets a signal, which the image may choose, as under Docker.
+        """
         if self.process and self.is_alive:
             self.is_stopping = True
-            self.process.send_signal(signal.SIGTERM)
+            image = self.spec.image
+            number = (image and image.stop_signal) or signal.SIGTERM
+            self.process.send_signal(number, is_for_all=not image)
         self.set_paused(False)
         self.is_due = False
 

@@ -142,9 +142,9 @@ class Process:
                         pid, resource.RLIMIT_FSIZE, (0 if are_refused else usual, highest)
                     )
 
-    def send_signal(self, number: signal.Signals) -> None:
+    def send_signal(self, number: int, *, is_for_all: bool = True) -> None:
         self._await_birth()
-        reaper.send_signal(pids := self.pids(), number)
+        reaper.send_signal(pids := self.pids()[: None if is_for_all else 1], number)
         self._clock.has_signalled = True
         # A traced process stops only once the timekeeper has passed the signal on. Until then its
         # other threads run, and would read the very input that was to come after the pause.

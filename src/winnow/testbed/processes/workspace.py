@@ -1,4 +1,4 @@
-"""The temporary folder of one run. It holds a copy of the target's files, the topology file, and
+"""The temporary folder of one run. It holds a copy of the build, the topology file, and
 the state folder of each replica.
 """
 
@@ -9,15 +9,17 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.builds import bundles
-from winnow.builds.view import BuildView, MountNamespace
+from winnow.builds.view import BuildView, MountNamespace, is_too_large_to_copy
+from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.installs import installed_folder, tree_of
-from winnow.testbed.processes.refused_names import RefusedNames
-from winnow.testbed.processes.working_folders import WorkingFolders
+from winnow.testbed.processes.upgrade_folders import UpgradeFolders
+from winnow.testbed.system.namespaces import testbed_failure
 from winnow.trace.own_folders import new_own_folder, remove_abandoned
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
+from winnow.trace.targets.upgrades import upgraded_from
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import format_topology
 
@@ -42,9 +44,11 @@ class Workspace:
         self.here, self.clock_file = self.folder / "target", self.folder / "clock"
         for bundle in target.bundles:
             resources.enter_context(bundles.hold(bundle))
-        unpack_files(target, self.here)
-        self.folders = WorkingFolders(target, self.here)
-        resources.callback(self.folders.close)
+        unpack_files(upgraded_from(None, target), self.here)
+        self.folders = UpgradeFolders(target, self.here)
+        # Each process of an image gets an overlay of its own instead.
+        of_images = [bundles.layer_of(each.bundle) for each in target.images]
+        self._layers = [each for each in tree_of(target).layers if each not in of_images]
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}
@@ -53,14 +57,22 @@ class Workspace:
 
             self._keys = make_keys(self.folder, Layout(target).hosts)
 
-    def freeze_build(self, namespace: MountNamespace | None) -> None:
-        """Arranges what the run's commands see of the build. Call it before the first starts."""
+    @property
+    def has_a_huge_build(self) -> bool:
+        """Whether the run should be traced even in real time, so that it may have an overlay."""
+        return any(map(is_too_large_to_copy, self._layers))
+
+    def freeze_build(self, namespace: MountNamespace | None, clock: SkippingClock) -> None:
+        """Gives the run its own build. Call it once the clock has started, before any command."""
         self.view = BuildView(namespace, self.folder)
-        self.refused_names = RefusedNames(self.folder, self.view)
-        of_images = [bundles.layer_of(each.bundle) for each in self._target.images]
-        for layer in tree_of(self._target).layers:
-            if layer not in of_images:  # each of their processes gets an overlay of its own
-                self.view.cover(layer)
+        clock.blame_an_overlay = self.view.refused_by_an_overlay
+        for layer in self._layers:
+            try:
+                self.view.add(
+                    layer, is_traced=clock.is_keeping_time, is_real_time=not clock.is_skipping
+                )
+            except OSError as error:
+                raise testbed_failure(f"the run's copy of the build failed: {error}") from error
 
     def placeholders(self, machine: int) -> dict[str, str]:
         state_dir = _made(self.folder / f"state-{machine}")
@@ -69,10 +81,12 @@ class Workspace:
 
     def places_of(self, build: Target) -> dict[str, str]:
         """The placeholders that lead to the files of the target, or of its judge."""
+        installed = installed_folder(build)
+        bundle = build.bundle and bundles.unpacked_folder(build.bundle)
         return {
             "here": str(self.here),
-            "installed": str(installed_folder(build)),
-            "bundle": str(build.bundle and bundles.unpacked_folder(build.bundle)),
+            "installed": str(self.view.places.get(installed, installed)),
+            "bundle": str(bundle and self.view.places.get(bundle, bundle)),
         }
 
     def places_of_old_build(self, old: Target) -> dict[str, str]:

@@ -59,6 +59,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     """Starts the replicas, and waits until the switches have connected and the network is quiet."""
     for machine in testbed.machines:
         testbed.prepare(machine)
+    testbed.share_folders()
     testbed.workspace.folders.note_prepared()
     testbed.prepare_judge()
     limit_s = testbed.target.check.startup_s

@@ -29,6 +29,8 @@ TRACING_VARIABLE = "WINNOW_TRACING"
 ROOT_VARIABLE = "WINNOW_ROOT"
 # It holds the id of a process in the same image, whose IPC the command is to share.
 FELLOW_VARIABLE = "WINNOW_FELLOW"
+# In an image, the run's folders from /tmp lie below this. clock/native/hand_over.c has the same.
+MOVED_TO = "/.winnow"
 
 _PR_SET_PDEATHSIG, _PR_CAPBSET_DROP, _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 1, 24, 36, 38
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
@@ -147,9 +149,22 @@ def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) 
         _check(libc.mount(source, place, None, ctypes.c_ulong(_BIND_WITH_ALL_BELOW), None))
     if os.path.isdir(_QUEUES):  # noqa: PTH112
         _check(libc.mount(b"mqueue", _QUEUES, b"mqueue", ctypes.c_ulong(0), None))
+    for place in mounts[::2]:
+        _leave_a_link_to(place)
     for each in (b"/tmp", folder):
         os.makedirs(each, exist_ok=True)  # noqa: PTH103
     os.chdir(folder)
+
+
+def _leave_a_link_to(place: bytes) -> None:
+    """A command outside the image may have written the usual path of a folder into a file."""
+    usual = place.removeprefix(MOVED_TO.encode())
+    if usual != place and usual.startswith(b"/"):
+        try:
+            os.makedirs(os.path.dirname(usual), exist_ok=True)  # noqa: PTH103, PTH120
+            os.symlink(place, usual)  # noqa: PTH211
+        except FileExistsError:
+            return
 
 
 def _set_images_modes() -> None:

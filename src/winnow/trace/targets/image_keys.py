@@ -1,6 +1,8 @@
 """Turns the keys `image` and `mounts` of a target file into what a Target holds."""
 
 import glob
+import re
+import signal
 from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
@@ -50,8 +52,23 @@ def image_and_command(
     env = {name: value for name, _, value in (each.partition("=") for each in settings.env or ())}
     env = {name: value for name, value in env.items() if name not in seeds}
     volumes = tuple(sorted(settings.volumes or ())) or UNSET
-    image = Image(bundle, env, str(Path("/", settings.working_dir or "")), dict(mounts), volumes)
+    if not (stop_signal := _signal_named(settings.stop_signal or "SIGTERM")):
+        why = f'its STOPSIGNAL "{settings.stop_signal}" is no signal (build it with another)'
+        raise FlawError((*table, "image"), why)
+    folder = Path("/", settings.working_dir or "")
+    # The usual signal is left out, so that such an image stays the build that it was.
+    unusual = UNSET if stop_signal == signal.SIGTERM else stop_signal
+    image = Image(bundle, env, str(folder), dict(mounts), volumes, unusual)
     return {"image": image, "command": command}
+
+
+def _signal_named(name: str) -> int:
+    """Reads a name such as SIGINT, int, 2 or SIGRTMIN+3. It gives 0 for anything else."""
+    parts = re.fullmatch(r"(?:SIG)?(?:(RTM(?:IN|AX))([+-]\d\d?)|(\w{1,9}))", name.upper(), re.ASCII)
+    base, offset, plain = parts.groups("") if parts else ("", "", "")
+    number = int(plain) if plain.isdigit() else getattr(signal.Signals, f"SIG{base or plain}", 0)
+    number = int(number) + int(offset or 0)
+    return number if number <= signal.SIGRTMAX else 0
 
 
 def _mounts_of(target: Target) -> Iterator[tuple[Keys, str, str]]:

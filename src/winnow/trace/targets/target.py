@@ -199,6 +199,11 @@ class Target(Settings, frozen=True):
     upgrade_from: "Target | UnsetType" = UNSET
 
     @property
+    def own_files(self) -> tuple[TargetFile, ...]:
+        """Its files, less those of the old build."""
+        return tuple(it for it in self.files if not it.path.startswith(f"{OLD_BUILDS_FOLDER}/"))
+
+    @property
     def old_build(self) -> "Target | None":
         if not self.upgrade_from:
             return None

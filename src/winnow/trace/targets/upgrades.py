@@ -14,7 +14,7 @@ from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 def upgraded_from(old: Target | None, target: Target) -> Target:
     """Returns the target with this old build, or with none, in place of any that it had."""
-    files = tuple(it for it in target.files if not it.path.startswith(f"{OLD_BUILDS_FOLDER}/"))
+    files = target.own_files
     if old is None:
         return replace(target, files=files, upgrade_from=UNSET) if target.upgrade_from else target
     files += tuple(replace(it, path=f"{OLD_BUILDS_FOLDER}/{it.path}") for it in old.files)

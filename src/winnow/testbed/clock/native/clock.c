@@ -14,6 +14,7 @@ int lead_memory;
 char clock_path[PATH_MAX / 2];
 volatile int64_t *lead_ns;
 bool has_changed_a_pace, is_spoilt;
+int64_t gaps;
 volatile struct shared_clock *shared;
 
 /* System V memory is attached by a number. So a process needs no path to it and no descriptor, and
@@ -77,9 +78,10 @@ static double speed_of(int pace)
 /* What a process with this pace reads on one of its clocks just now. */
 static int64_t reading_of(int pace, clockid_t clock)
 {
-    bool is_own = follows_pace(clock) && shared->paces[pace].version;
-    int64_t ahead_ns = *lead_ns + day_shift_ns(&shared->paces[pace], clock);
-    return is_own ? own_time_ns(&shared->paces[pace], now_ns()) : real_ns(clock) + ahead_ns;
+    const volatile struct pace *own = &shared->paces[pace], *used = pace_of(shared, own, clock);
+    int64_t ns = used->version ? own_time_ns(used, now_ns()) + shared->offsets_ns[clock % CLOCK_COUNT]
+                               : real_ns(clock) + *lead_ns;
+    return ns + day_shift_ns(own, clock);
 }
 
 /* When it will see this reading on one of its clocks. */
@@ -105,6 +107,11 @@ void set_speed(int pace, int percent)
 {
     volatile struct pace *changed = &shared->paces[pace];
     double factor = speed_of(pace) * 100 / percent;
+    for (clockid_t clock = 0; !pace && !changed->version && clock < CLOCK_COUNT; clock++) {
+        int64_t monotonic_ns = real_ns(CLOCK_MONOTONIC); /* first, so that no clock steps back */
+        clockid_t fine = clock == CLOCK_REALTIME_COARSE ? CLOCK_REALTIME : clock;
+        shared->offsets_ns[clock] = follows_pace(clock) ? 0 : real_ns(fine) - monotonic_ns;
+    }
     __atomic_add_fetch(&changed->version, 1, __ATOMIC_SEQ_CST);
     int64_t now = now_ns();
     changed->ahead_ns = own_time_ns(changed, now) - now;
@@ -199,7 +206,7 @@ void add_lead_to_timex(struct thread *thread, registers *call)
     if ((names_a_clock && (int)*argument(call, 0) != CLOCK_REALTIME) ||
         !read_memory(thread, address, &details, sizeof details))
         return;
-    struct timespec now = as_timespec(real_ns(CLOCK_REALTIME) + *lead_ns);
+    struct timespec now = as_timespec(reading_of(thread->pace, CLOCK_REALTIME));
     details.time.tv_sec = now.tv_sec;
     details.time.tv_usec = details.status & STA_NANO ? now.tv_nsec : now.tv_nsec / 1000;
     write_memory(thread, address, &details, sizeof details);

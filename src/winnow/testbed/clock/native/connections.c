@@ -243,12 +243,17 @@ static enum verdict judge_timed(int copy)
     return is_timing ? AWAITS_THE_KERNEL : TO_BE_WATCHED;
 }
 
-/* Datagrams on a local socket are mostly for the system's log, and nobody waits for an answer. */
+/* Datagrams on a local socket are mostly for the system's log. Only one with a name gets answers. */
 static enum verdict judge_local(int copy)
 {
     struct ucred peer = {0};
-    if (option(copy, SO_TYPE) == SOCK_DGRAM)
+    if (option(copy, SO_TYPE) == SOCK_DGRAM) {
+        struct sockaddr_un own;
+        socklen_t size = sizeof own;
+        if (!getsockname(copy, (struct sockaddr *)&own, &size) && size > sizeof own.sun_family)
+            gaps |= DATAGRAMS_MAY_LEAVE;
         return OF_NO_CONCERN;
+    }
     getsockopt(copy, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer});
     if (peer.uid == (uid_t)-1)
         return TO_BE_WATCHED; /* it is not connected yet */
@@ -303,6 +308,8 @@ static enum verdict judge(struct made_socket *made, int copy)
         made->port = ntohs(own.v4.sin_port);
         made->kind = option(copy, SO_ACCEPTCONN) ? LISTENER : OTHER;
         is_own_port[made->port] = true;
+        if (!has_private_networks && made->port && option(copy, SO_TYPE) != SOCK_STREAM)
+            gaps |= DATAGRAMS_MAY_LEAVE;
         return TO_BE_WATCHED;
     }
     int port = ntohs(peer.v4.sin_port);

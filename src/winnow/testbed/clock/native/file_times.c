@@ -34,6 +34,7 @@ static size_t period_count, period_room;
 
 static int marker;              /* the timekeeper's own file */
 static int64_t marked_ns;       /* its stamp */
+static bool are_stamps_coarse;  /* as before Linux 6.13 */
 static int64_t latest_shown_ns; /* the latest stamp that any process has looked at */
 /* A tree of the times that the run has given to files itself. They are on its clock already. */
 static void *chosen_times;
@@ -52,12 +53,14 @@ bool mark_file_time(void)
         latest_shown_ns = real_ns(CLOCK_REALTIME);
         shared->first_skip_s = latest_shown_ns / SECOND_NS - 1; /* a stamp can be a tick behind */
     }
-    struct stat status = {0};
+    struct stat status = {0}, before;
     /* The kernel gives a stamp that is finer than its tick only if the last one has been read. */
     for (int round = 0; round < 2; round++) {
+        before = status;
         futimens(marker, NULL);
         fstat(marker, &status);
     }
+    are_stamps_coarse |= before.st_mtim.tv_nsec == status.st_mtim.tv_nsec;
     marked_ns = status.st_mtim.tv_sec * SECOND_NS + status.st_mtim.tv_nsec;
     return marked_ns > latest_shown_ns;
 }
@@ -84,6 +87,8 @@ static int64_t lead_at(int64_t stamp_ns)
         else
             limit = middle;
     }
+    if (are_stamps_coarse && begun && periods[begun - 1].first_stamp_ns == stamp_ns)
+        gaps |= A_STAMP_WAS_COARSE;
     return begun ? periods[begun - 1].lead_ns : 0;
 }
 

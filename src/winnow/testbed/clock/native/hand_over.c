@@ -19,6 +19,7 @@
 #include <sys/shm.h>
 
 #define CODE_SEGMENT_OF_64_BITS 0x33
+#define MOVED_TO "/.winnow" /* system/reaper.py has the same */
 
 /* The stand-in is a part of this program's own file. */
 extern const char stand_in[], stand_in_end[];
@@ -78,6 +79,15 @@ static void make_it_call(struct thread *thread, long number, const long argument
     ptrace(PTRACE_SETREGS, thread->id, 0, &call);
 }
 
+static void write_path_of_the_clock(struct thread *thread, long address)
+{
+    char way[PATH_MAX];
+    int root_length = snprintf(way, sizeof way, "/proc/%d/root", thread->id);
+    snprintf(way + root_length, sizeof way - root_length, MOVED_TO "%s", clock_path);
+    const char *path = access(way, F_OK) ? clock_path : way + root_length;
+    write_code(thread, address, path, strlen(path) + 1);
+}
+
 static bool is_of_a_start(const struct thread *thread)
 {
     return is_starting_a_build && thread->is_targets;
@@ -92,6 +102,7 @@ static void swap_vdso(struct thread *thread, long lead_address)
     if (page < 0 || !entry || lead_address < 0) {
         stop_skipping(thread->process, "could not be given the shared clock");
         has_left_out_a_program |= is_of_a_start(thread);
+        gaps |= A_PROGRAM_WAS_LEFT_OUT;
         /* The lead is now final, so a copy of it will do. */
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
         pace_address = 0;
@@ -127,6 +138,7 @@ void continue_hand_over(struct thread *thread)
                 (is_of_a_start(thread) ? go_by_the_machine : stop_skipping)(
                     thread->process, "is no 64-bit program, or may not be read");
                 has_left_out_a_program |= is_of_a_start(thread);
+                gaps |= A_PROGRAM_WAS_LEFT_OUT;
             }
             thread->hand_over_step = 0;
             break;
@@ -139,7 +151,7 @@ void continue_hand_over(struct thread *thread)
     case AFTER_MMAP:
         thread->vdso_address = now.rax;
         if (*clock_path) { /* the page is free until the stand-in is written there */
-            write_code(thread, now.rax, clock_path, strlen(clock_path) + 1);
+            write_path_of_the_clock(thread, now.rax);
             make_it_call(thread, SYS_openat, (long[6]){AT_FDCWD, now.rax, O_RDONLY | O_CLOEXEC});
         } else {
             thread->hand_over_step = BEFORE_ATTACHING;

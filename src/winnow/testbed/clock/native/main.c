@@ -18,6 +18,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -48,11 +49,10 @@ struct request {
 struct answer {
     int64_t lead_ns;
     int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
-    int64_t opened_listeners, closed_listeners, is_spoilt;
+    int64_t opened_listeners, closed_listeners, gaps, is_spoilt;
     int32_t has_helped, has_refused_abstract_call;
     int64_t asleep_at_cpu_ns; /* the run's CPU time when all were last found asleep */
     char why_not_skipping[sizeof why_not_skipping];
-    char refused_name[200];
 };
 
 bool may_skip, notes_files, has_helped;
@@ -200,6 +200,18 @@ static bool is_filter_allowed(void)
     return status == 0;
 }
 
+/* Winnow must know that before the first command starts, to choose how the run gets its build. */
+static bool is_tracing_allowed(void)
+{
+    pid_t child = fork();
+    if (child == 0)
+        _exit(prctl(PR_SET_PDEATHSIG, SIGKILL) || sleep(60));
+    bool is_allowed = child > 0 && !ptrace(PTRACE_SEIZE, child, 0, 0);
+    if (child > 0 && !kill(child, SIGKILL))
+        waitpid(child, NULL, __WALL);
+    return is_allowed;
+}
+
 /* Why this machine cannot skip time, or NULL. */
 static const char *prepare(void)
 {
@@ -223,6 +235,8 @@ static const char *prepare(void)
         return "this kernel has no vDSO";
     if (may_skip && !trap_counter())
         return "the processor's counter cannot be trapped here";
+    if (!is_tracing_allowed())
+        return "no process can be traced, as ptrace is not allowed here";
     return is_filter_allowed() ? NULL : "seccomp filters are not allowed here";
 }
 
@@ -259,12 +273,12 @@ static int serve(void)
         answer.lead_ns = *lead_ns;
         answer.opened_listeners = opened_listeners;
         answer.closed_listeners = closed_listeners;
+        answer.gaps = gaps;
         answer.is_spoilt = is_spoilt;
         answer.has_helped = has_helped;
         answer.has_refused_abstract_call = refused_abstract_calls > 0;
         answer.asleep_at_cpu_ns = asleep_at_cpu_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
-        snprintf(answer.refused_name, sizeof answer.refused_name, "%s", refused_name());
     }
     return 0;
 }

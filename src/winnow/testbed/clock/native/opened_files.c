@@ -3,6 +3,7 @@
  * Each goes to standard output once for reading and once for writing, at most: an "r" or a "w", the
  * absolute path, and a zero byte. Links are not resolved, and a call that then fails is listed too.
  * The new name of a renamed or linked file counts as written, since programs save data in that way.
+ * Both names of a rename or link that fails with EXDEV are listed in any case, after an "x".
  */
 #include "timekeeper.h"
 
@@ -16,6 +17,20 @@ const struct opening_call opening_calls[] = {
     {SYS_creat, 0}, {SYS_execve, 0}, {SYS_execveat, 1},
 };
 const size_t opening_call_count = COUNT_OF(opening_calls);
+
+const struct naming_call naming_calls[] = {
+    {SYS_rename, 0, 1}, {SYS_renameat, 1, 3}, {SYS_renameat2, 1, 3},
+    {SYS_link, 0, 1},   {SYS_linkat, 1, 3},
+};
+const size_t naming_call_count = COUNT_OF(naming_calls);
+
+const struct naming_call *find_naming_call(registers *call)
+{
+    for (size_t at = 0; at < naming_call_count; at++)
+        if (naming_calls[at].number == (long)call->orig_rax)
+            return &naming_calls[at];
+    return NULL;
+}
 
 static bool is_for_writing(struct thread *thread, registers *call, int path_argument)
 {
@@ -53,8 +68,8 @@ int compare_texts(const void *one, const void *other)
 }
 
 /* Makes a call's path absolute. If it `has_folder`, that descriptor is the argument before. */
-bool read_path(struct thread *thread, registers *call, int path_argument, bool has_folder,
-               char whole[2 * PATH_MAX])
+static bool read_path(struct thread *thread, registers *call, int path_argument, bool has_folder,
+                      char whole[2 * PATH_MAX])
 {
     char path[PATH_MAX];
     int folder = has_folder ? (int)*argument(call, path_argument - 1) : AT_FDCWD;
@@ -89,4 +104,12 @@ void note_opened_file(struct thread *thread, registers *call)
     const struct naming_call *naming = find_naming_call(call);
     if (naming)
         list(thread, call, naming->new_argument, naming->old_argument, 'w');
+}
+
+/* The thread has stopped at the end of such a call, which has failed with EXDEV. */
+void note_refused_naming(struct thread *thread, registers *call)
+{
+    const struct naming_call *naming = find_naming_call(call);
+    list(thread, call, naming->old_argument, naming->old_argument, 'x');
+    list(thread, call, naming->new_argument, naming->old_argument, 'x');
 }

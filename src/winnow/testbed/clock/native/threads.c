@@ -207,10 +207,8 @@ static void see_result(struct thread *thread)
     }
     if (call.orig_rax == SYS_bind && (long)call.rax == -EADDRINUSE)
         note_refused_bind(thread, &call);
-    if ((long)call.rax == -EXDEV && find_naming_call(&call)) {
-        finish_refused_naming(thread, &call);
-        return;
-    }
+    if ((long)call.rax == -EXDEV && find_naming_call(&call))
+        note_refused_naming(thread, &call);
     if (call.orig_rax == SYS_bind || find_naming_call(&call) || (long)call.rax < 0 ||
         finish_open(thread, &call))
         return;

@@ -17,8 +17,9 @@
  * here chooses which thread runs. If a process waits in a way that is not understood, the lead
  * never grows again, and Winnow is told why.
  *
- * Winnow may also change the pace of one process's monotonic clock (vdso.h, clock.c). Deadlines
- * are always kept on the shared clock, so those of that process are moved when its pace changes.
+ * Winnow may also change the pace of one process's monotonic clock, or of everybody's time of day
+ * (vdso.h, clock.c). Deadlines are always kept on the shared clock, so they are moved when their
+ * pace changes.
  *
  * It is for Linux on x86-64. journal/skipping-idle-time.md has the designs that lost.
  */
@@ -76,11 +77,10 @@ struct opening_call {
     int path_argument; /* counted from 0. If it is 1, the folder's descriptor comes before it */
 };
 
-/* A system call that gives a file another name. renames.c has the table of them. */
+/* A system call that gives a file another name. opened_files.c has the table of them. */
 struct naming_call {
     long number;
     int old_argument, new_argument; /* if the first is 1, a folder's descriptor comes before each */
-    bool moves;                     /* or else it makes a hard link */
 };
 
 struct socket_option {
@@ -152,7 +152,7 @@ struct thread {
 
 /* main.c: what the run is traced for, beside the paces of its clocks. */
 extern bool may_skip, notes_files;
-extern bool has_helped; /* as with a rename, so the run would end otherwise if not traced */
+extern bool has_helped; /* as by flushing lines, so the run would end otherwise if not traced */
 
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
@@ -162,6 +162,10 @@ extern volatile struct shared_clock *shared;
 extern volatile int64_t *lead_ns;
 extern bool has_changed_a_pace;
 extern bool is_spoilt; /* the run proves nothing, and should be made again in real time */
+/* The ways in which the run may have seen that time is skipped. Unlike the above, they mostly do no
+ * harm, so only a failure is made again in real time. skipping.py has the same bits. */
+enum { A_PROGRAM_WAS_LEFT_OUT = 1, OVERRUNS_WAITED = 2, DATAGRAMS_MAY_LEAVE = 4, A_STAMP_WAS_COARSE = 8 };
+extern int64_t gaps;
 bool make_clock(void);
 int64_t real_ns(clockid_t clock);
 int64_t now_ns(void);
@@ -262,16 +266,11 @@ void add_detour(struct thread *thread, registers *call, int buffer_argument);
 extern const struct opening_call opening_calls[];
 extern const size_t opening_call_count;
 int compare_texts(const void *one, const void *other);
-bool read_path(struct thread *thread, registers *call, int path_argument, bool has_folder,
-               char whole[2 * PATH_MAX]);
 void note_opened_file(struct thread *thread, registers *call);
-
-/* renames.c */
 extern const struct naming_call naming_calls[];
 extern const size_t naming_call_count;
-const char *refused_name(void); /* of a file that an overlay has kept from getting another, or "" */
 const struct naming_call *find_naming_call(registers *call);
-void finish_refused_naming(struct thread *thread, registers *call);
+void note_refused_naming(struct thread *thread, registers *call);
 
 /* line_buffering.c */
 extern const char *line_buffers_path;

@@ -221,6 +221,7 @@ static void send_signal(struct timer *timer, int64_t missed_periods)
         return;
     if (timer->kind == POSIX && is_pending(timer)) {
         timer->overruns += 1 + missed_periods;
+        gaps |= OVERRUNS_WAITED; /* only a handler can be told of them, and not `sigwaitinfo` */
         return;
     }
     timer->overruns = missed_periods;

@@ -30,7 +30,9 @@ static int ask_the_kernel(clockid_t clock, struct timespec *time)
  * For the same reason, a coarse clock is read finely once its pace has ever been changed. */
 static int read_clock(clockid_t clock, struct timespec *time)
 {
-    const volatile struct pace *pace = follows_pace(clock) ? settings.pace : 0;
+    const volatile struct shared_clock *shared = (const volatile void *)settings.lead_ns;
+    int may_be_paced = settings.pace && !counts_cpu_time(clock) && clock <= CLOCK_TAI;
+    const volatile struct pace *pace = may_be_paced ? pace_of(shared, settings.pace, clock) : 0;
     int64_t ns, version;
     do {
         version = pace ? pace->version : 0;
@@ -40,7 +42,7 @@ static int read_clock(clockid_t clock, struct timespec *time)
             return error;
         ns = real.tv_sec * SECOND_NS + real.tv_nsec;
         ns += counts_cpu_time(clock) ? 0 : *settings.lead_ns;
-        ns = version ? own_time_ns(pace, ns) : ns;
+        ns = version ? own_time_ns(pace, ns) + shared->offsets_ns[clock] : ns;
     } while (pace && (version % 2 || version != pace->version));
     ns += day_shift_ns(settings.pace, clock);
     *time = (struct timespec){ns / SECOND_NS, ns % SECOND_NS};

@@ -6,7 +6,8 @@
 
 /* One of the target's processes, with its children, may have a monotonic clock that is faster or
  * slower than the shared one. Its timers then fire sooner or later, and that decides an election.
- * The time of day keeps the shared speed, since replicas compare it with each other. */
+ * All other clocks, such as the time of day, have the first pace in every process, since replicas
+ * compare them with each other. */
 struct pace {
     int64_t version;      /* odd while the timekeeper is changing the other fields */
     int64_t since_ns;     /* on the shared clock: when the speed last changed */
@@ -15,12 +16,14 @@ struct pace {
     int64_t day_shift_ns; /* how far a `clock-jump` has put its time of day ahead */
 };
 
-/* The memory that the timekeeper shares with every process. The first pace is never changed. */
+/* The memory that the timekeeper shares with every process. */
 #define PACE_COUNT 1024
+#define CLOCK_COUNT 16
 struct shared_clock {
     int64_t lead_ns;
     int64_t first_skip_s; /* the machine's time of day then, or later than any until then */
     struct pace paces[PACE_COUNT];
+    int64_t offsets_ns[CLOCK_COUNT]; /* from the monotonic clock, once the first pace has changed */
 };
 
 static inline int64_t own_time_ns(const volatile struct pace *pace, int64_t shared_ns)
@@ -59,4 +62,11 @@ struct settings {
 static inline int counts_cpu_time(clockid_t clock)
 {
     return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+}
+
+/* The pace by which a process with its `own` reads a clock that skips. */
+static inline const volatile struct pace *pace_of(const volatile struct shared_clock *shared,
+                                                  const volatile struct pace *own, clockid_t clock)
+{
+    return follows_pace(clock) ? own : shared->paces;
 }

@@ -1,0 +1,73 @@
+# Runs that are like real machines
+
+## The problem
+
+Seven known issues blamed a correct controller, or passed the wrong code, because a run's files or clocks were unlike a real machine's.
+Most had a detector that read the controller's log for words such as "cross-device link" or "no such file", so a silent program was blamed.
+
+The rule now is that Winnow removes the difference where it can. Where it cannot, it knows from its own records that the difference was there, and a failure must then come again without it, or has no verdict. No log is read for this.
+
+## The build
+
+An overlay refuses a `rename` across its edge, and one of a folder that came with the build. The timekeeper made up for that by copying, and [untraced runs were misjudged](bugs/untraced-runs-were-still-misjudged.md).
+
+| Option | Why |
+|---|---|
+| A read-only build | The manual has promised that it can be written, so stored traces of such controllers would stop replaying. A write in mid-run would also be a new false blame. |
+| One overlay for the run's whole folder | It ends the edge, but not the refusal for folders, and it puts the state folders on an overlay. |
+| A copy for every run | It is too slow for each trial of a search, and a bundle may have 32 GiB. |
+| **A copy, unless the build is large and the run is traced** | A traced run sees `EXDEV`, and is made again with a copy. An untraced run never has an overlay. |
+
+The placeholders lead to the copy itself, since a rename never crosses a mount, not even between two mounts of one disk. The copy is also mounted at the layer's path, which `install` may have written into its scripts.
+The first fuzz run of a process that meets a refusal after its start has no verdict, where the timekeeper used to make the rename. That is the price for deleting `renames.c` and both `refused_names` files.
+
+## An upgrade's two folders
+
+[The symbolic links](bugs/an-upgrades-two-working-folders.md) could be seen, and passed no removal on. Hard links have neither fault, and the judge's folders already used them.
+
+| Option | Why |
+|---|---|
+| A `{here}` for each machine, in every run | Inputs and invariants of existing targets share files there. |
+| One folder, with each build's files mounted in it | `sed -i` fails on a mount point, and each build sees the files that only the other has. |
+| **Two folders, made alike by hard links at each input and command** | All three expected failures pass. |
+
+A name that one build makes or removes is still unseen until the next input. So a failure has no verdict if the failing build was running while the other changed any name. That is wider than the old test, which looked for the name in the log or among the opened files:
+a true crash of the old build beside a new socket in `{here}` now has no verdict. A narrower test would have to see every `stat` and `access`, and the timekeeper does not.
+
+## An image's /tmp
+
+| Option | Why |
+|---|---|
+| Make the run's folder below the user's cache | That may lie in /tmp too, or be read-only, or on NFS. |
+| A mount point that cannot be removed | `find /tmp -mindepth 1 -delete` then fails, which ends a script under `set -e`. |
+| **Mount it at `/.winnow/tmp/...`, and rewrite the placeholders** | All that /tmp holds is a link, for paths that an outside `prepare` has written. |
+
+Such a written path stops working once the image has removed the link, until the next start. A path that the image writes for an outside command does not work there.
+
+The old test removed the parent of `{state_dir}` by its path, which is no longer what emptying /tmp does. It was replaced by one that empties /tmp, and stops at any error.
+
+Volumes became plain folders outside the image's overlay, so that they outlast an upgrade and allow renames, as Docker's do.
+
+## Skipped time
+
+| Option | Why |
+|---|---|
+| Every failure must come again in real time | A rare race seldom does, so most of Faucet's findings would end with status 4, and every failure would cost its whole length. |
+| Stop skipping at the first write outside the run | Correct runs would pay too, and with long timers would never end. |
+| Wait after a failure, and see whether another program touches the file | Nothing tells who has changed a file, and an answer may come just before the wait or long after it. |
+| **A failure must come again in real time if the run could have seen the skipping** | A run that keeps to its own folders, sockets and 64-bit programs pays nothing. |
+
+The ways in are a program without the shared clock, a file outside the run, a datagram socket that may lead outside, a timer's overruns under a blocked signal, and coarse stamps on files. The last needs a kernel before 6.13, and was not tested.
+A pass is left alone, which is what [the first attempt](bugs/images-lost-the-shared-clock.md) at 32-bit tools got wrong.
+
+Files count only in `record` and `fuzz`. A worker's sandbox shows none but for its `shared` folders, and a replay's hit is confirmed by its certificate.
+
+## Slowed timers
+
+[The open idea](bugs/slowing-all-timers-stretched-a-lease.md) was to slow the time of day too, and it works. The timekeeper's first pace, by which waits for a time of day already went, now drives every clock but the monotonic one.
+The time of day never catches up, since a fast clock would break the lease in turn. The kernel's stamps on files are not slowed, so a new file seems to come from the future, as it does after a `clock-jump` backwards.
+
+## Later code without ptrace
+
+If neither the recording nor the replay could be traced, nothing shows what was read. A whole replay of the recorded build that misses then has no verdict, except on a worker. A search's trials and `--target` are not affected.
+The expected failure that asked a trace to run the old code at an absolute path was deleted: [hiding the working tree](a-build-is-a-frozen-tree.md#hiding-the-working-tree-failed) was worse than the bug, and such a replay never passes.
