@@ -1,9 +1,10 @@
-"""`loop` and `blackhole`, judged on routes that are given by hand."""
+"""`loop` and `blackhole`, judged on stand-ins for kernels, whose routes are given by hand."""
 
-from ipaddress import IPv4Network
+from ipaddress import IPv4Address, IPv4Network
 
 from winnow.fabric.checking.invariants import Checker
-from winnow.fabric.routing import KernelRoute, RoutedNetwork
+from winnow.fabric.frame import Frame
+from winnow.fabric.routing import Copies, KernelRoute, RoutedNetwork, addressee_of
 from winnow.trace.topologies.topology import Host, Link, Topology
 
 # h1 - 1 < 2, 3 > 4 - h4, where each port has the number of what it leads to, and 9 leads to a host.
@@ -28,9 +29,17 @@ class Fabric:
             3: [route(H1, 1), route(H4, 4)],
             4: [route(H1, 2, 3), route(H4, 9)],
         }
-        self.network = RoutedNetwork(DIAMOND, self.routes.__getitem__)
+        self.filtering: set[int] = set()
+        self.network = RoutedNetwork(DIAMOND)
+        self.network.read_routes, self.network.forward = self.routes.__getitem__, self._forward
         self._checker = Checker(self.network, ("loop", "blackhole"), {})
         assert self.harm() is None
+
+    def _forward(self, switch: int, _: int, frame: Frame) -> list[Copies]:
+        address = int(IPv4Address(addressee_of(frame)))
+        routes = self.network.routes_of(switch)
+        ports = next((it.ports for it in routes if address & it.mask == it.prefix), ())
+        return [((port, frame),) for port in ports if switch not in self.filtering] or [()]
 
     def give(self, switch: int, *routes: KernelRoute) -> None:
         self.routes[switch][1:] = routes
@@ -48,6 +57,13 @@ def test_one_bad_next_hop_among_good_ones_is_a_blackhole_whichever_it_is() -> No
         fabric = Fabric()
         fabric.give(switch)
         assert fabric.harm() == ("blackhole", "no-entry", f"switch {switch}")
+
+
+def test_a_kernel_that_drops_what_it_has_a_route_for_is_a_blackhole() -> None:
+    fabric = Fabric()
+    fabric.filtering.add(3)
+    fabric.network.forget_ways([3])
+    assert fabric.harm() == ("blackhole", "not-forwarded", "switch 3")
 
 
 def test_a_loop_on_one_of_two_next_hops_is_a_loop() -> None:

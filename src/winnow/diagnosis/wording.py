@@ -44,6 +44,7 @@ _HARMS = {
     "no-entry": "a missing flow entry",
     "not-passed-on": "a frame that the controller does not pass on",
     "drop-entry": "a flow entry that drops frames",
+    "not-forwarded": "a kernel that drops packets in spite of its route",
 }
 _COURSES: dict[Course, str] = {
     "never-mended": "leaves {harm} that is never mended",

@@ -1,18 +1,24 @@
-"""A network whose switches are real routers, and forward by their kernels' routes. No I/O.
+"""A network whose switches are real routers. Their kernels say where a frame goes. No I/O.
 
-A route may have several next hops, and a kernel picks one by a hash of the flow. Some flow between
-two hosts takes each, so a frame is followed along the worst:
+A kernel picks one of a route's next hops by a hash of the flow. Some flow between two hosts takes
+each, so a frame is followed along the worst:
 
-    router 3 has  10.0.0.5/32 by ports 1 and 2
-    port 1 leads to the host, and port 2 to a router with no route     the frame leaves by port 2
+    router 3 sends some flows to 10.0.0.5 out of port 1, and some out of port 2
+    port 1 leads to the host, and port 2 to a router that drops them      the frame leaves by port 2
+
+A router's routes only explain a loss. They never decide whether there is one.
 """
 
 from collections.abc import Callable, Sequence
-from enum import IntEnum
+from functools import cached_property
 from ipaddress import IPv4Address
+from itertools import permutations
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from winnow.fabric.checking.paths import Paths
+from winnow.fabric.checking.walk import Arrival, Trail, Walk
 from winnow.fabric.device import Effects, Forwarding, Rule
 from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
@@ -23,12 +29,15 @@ from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import Topology
 
+# What a router sends on of one flow: each copy with its port. A bridge may make several.
+Copies = tuple[tuple[int, Frame], ...]
+
 
 class KernelRoute(NamedTuple):
     prefix: int
     prefix_bits: int
     metric: int
-    ports: tuple[int, ...]  # none if it discards what it matches
+    ports: tuple[int, ...]  # none if it discards what it matches, or leads into another device
 
     @property
     def mask(self) -> int:
@@ -42,32 +51,28 @@ class KernelRoute(NamedTuple):
         return Rule(0, self.prefix_bits, match, actions)
 
 
-def by_preference(routes: Sequence[KernelRoute]) -> list[KernelRoute]:
-    return sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
+def addressee_of(frame: Frame) -> str:
+    """The address to which a host has sent the frame, whatever the routers have made of it."""
+    return str(IPv4Address(IPV4_DST.read(frame.headers)))
 
 
-def route_to(address: int, preferred_first: Sequence[KernelRoute]) -> KernelRoute | None:
-    return next((it for it in preferred_first if address & it.mask == it.prefix), None)
-
-
-class _Fate(IntEnum):
-    ARRIVES = 0
-    IS_LOST = 1
-    LOOPS = 2
-
-
-class _Choice(NamedTuple):
-    fate: _Fate
-    port: int | None = None
-    rule: Rule | None = None
+class _Fate(NamedTuple):
+    loops: bool = False
+    arrives: bool = False
+    strays: bool = False  # to another host than its addressee
 
 
 class RoutedNetwork(Network):
-    def __init__(self, topology: Topology, read_routes: Callable[[int], list[KernelRoute]]) -> None:
-        self._read_routes = read_routes
+    # The testbed sets these two, once it has made the routers' kernels.
+    read_routes: Callable[[int], list[KernelRoute]]
+    forward: Callable[[int, int, Frame], list[Copies]]  # the ways in which a frame's flows go
+
+    def __init__(self, topology: Topology) -> None:
         self._routes: dict[int, list[KernelRoute]] = {}  # of each router, the preferred first
-        self._choices: dict[tuple[int, int], _Choice] = {}  # by router and destination
-        self._chosen_at_revision = -1
+        self._ways: dict[int, dict[Arrival, list[Copies]]] = {it: {} for it in topology.switches}
+        self._worst: dict[Arrival, tuple[_Fate, Copies]] = {}
+        self._worst_at_revision = -1
+        self._kernels_revisions = 0
         self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
         super().__init__(topology, 1, Switches(), lambda number, *_: _Router(number, self))
@@ -75,13 +80,20 @@ class RoutedNetwork(Network):
     @property
     def rewirings(self) -> int:
         """Grows with each change to the links, switches and hosts, and not with those to routes."""
-        return self.revision - self.changes
+        return self.revision - self._kernels_revisions
 
     def note_routes(self, switch: int) -> None:
-        """Notes that a router's routes may have changed. They are read once they are needed."""
+        """Notes that a router's kernel has changed."""
         self.changes += 1
-        self.revision += 1
         self._routes.pop(switch, None)
+        self.forget_ways([switch])
+
+    def forget_ways(self, switches: Sequence[int]) -> None:
+        """Has these routers asked again. A kernel does not announce a new filter, for one."""
+        self.revision += 1
+        self._kernels_revisions += 1
+        for switch in switches:
+            self._ways[switch].clear()
 
     def note_shut_ports(self, switch: int, ports: set[int]) -> None:
         """Takes the ports whose interfaces the router itself has taken down."""
@@ -96,36 +108,72 @@ class RoutedNetwork(Network):
     def expect(self, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
         super().expect(rules, traffic)
         self.paths = _WorstPaths(self)
+        vars(self).pop("_to_be_blocked", None)
+
+    @cached_property
+    def _to_be_blocked(self) -> set[int]:
+        """The headers of the frames that must not arrive."""
+        return {
+            self.wiring.frame_between(*pair, traffic).headers
+            for pair in permutations(self.wiring.hosts, 2)
+            for traffic in self.reachability.traffic
+            if self.reachability.expected(*pair, traffic) == "block"
+        }
 
     def routes_of(self, switch: int) -> list[KernelRoute]:
         if switch not in self._routes:
-            self._routes[switch] = by_preference(self._read_routes(switch))
+            routes = self.read_routes(switch)
+            self._routes[switch] = sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
         return self._routes[switch]
 
-    def choice_at(self, switch: int, address: int) -> _Choice:
-        if self._chosen_at_revision != self.revision:
-            self._choices, self._chosen_at_revision = {}, self.revision
-        if (switch, address) not in self._choices:
-            self._choices[switch, address] = _Choice(_Fate.LOOPS)  # if the search comes back here
-            self._choices[switch, address] = self._choose(switch, address)
-        return self._choices[switch, address]
+    def _ways_of(self, arrival: Arrival) -> list[Copies]:
+        """A loss is not remembered, since a change to a neighbour may end it."""
+        known = self._ways[arrival[0]]
+        ways = known.get(arrival) or self.forward(*arrival)
+        if all(ways):
+            known[arrival] = ways
+        return ways
 
-    def _choose(self, switch: int, address: int) -> _Choice:
-        route = route_to(address, self.routes_of(switch))
-        if route is None:
-            return _Choice(_Fate.IS_LOST)
-        ways = ((self._fate_beyond(switch, port, address), port) for port in route.ports)
-        fate, port = max(ways, default=(_Fate.IS_LOST, None))
-        return _Choice(fate, port, route.as_rule())
+    def worst_way(self, arrival: Arrival) -> tuple[_Fate, Copies]:
+        if self._worst_at_revision != self.revision:
+            self._worst, self._worst_at_revision = {}, self.revision
+        if arrival not in self._worst:
+            self._worst[arrival] = _Fate(loops=True), ()  # if the search comes back here
+            is_forbidden, fates = arrival[2].headers in self._to_be_blocked, []
+            for copies in self._ways_of(arrival):
+                beyond = [self._fate_beyond(arrival[0], *copy) for copy in copies]
+                fates.append((_Fate(*map(any, zip(*beyond, strict=True))), copies))
+            self._worst[arrival] = max(
+                fates,
+                key=lambda it: (
+                    (it[0].loops, it[0].arrives == is_forbidden, it[0].strays),
+                    [port for port, _ in it[1]],  # so that it does not depend on the kernel's hash
+                ),
+            )
+        return self._worst[arrival]
 
-    def _fate_beyond(self, switch: int, port: int, address: int) -> _Fate:
-        wiring = self.wiring
-        if not self.has_carrier(switch, port):
-            return _Fate.IS_LOST
-        if far_end := wiring.far_ends[switch][port]:
-            return self.choice_at(far_end[0], address).fate
-        host = wiring.host_at.get((switch, port))
-        return _Fate.ARRIVES if host and self._addresses[host.name] == address else _Fate.IS_LOST
+    def _fate_beyond(self, switch: int, port: int, frame: Frame) -> _Fate:
+        if not self.has_carrier(switch, port) or (switch, port) in self.wiring.silent_ends:
+            return _Fate()
+        if far_end := self.wiring.far_ends[switch][port]:
+            return self.worst_way((*far_end, frame))[0]
+        if not (host := self.wiring.host_at.get((switch, port))):
+            return _Fate()
+        is_addressee = self._addresses[host.name] == IPV4_DST.read(frame.headers)
+        return _Fate(arrives=is_addressee, strays=not is_addressee)
+
+    def all_arrivals(self, start: Arrival) -> list[Arrival]:
+        """Wherever some flow of a frame has entered a router, as far as that is remembered."""
+        arrivals = {start: None}
+        for arrival in (pending := [start]):
+            for port, frame in (
+                it for way in self._ways[arrival[0]].get(arrival, ()) for it in way
+            ):
+                far_end = self.wiring.far_ends[arrival[0]][port]
+                if far_end and (onward := (*far_end, frame)) not in arrivals:
+                    arrivals[onward] = None
+                    pending.append(onward)
+        return list(arrivals)
 
 
 class _WorstPaths(Paths):
@@ -142,22 +190,54 @@ class _WorstPaths(Paths):
                 self.note_switch(switch)
         super().refresh(past_loops=past_loops)
 
+    def take_renewed(self) -> list[tuple[tuple[str, str, str], Walk]]:
+        """The path of a frame that arrives has the hops of all its flows, since an input on any of
+        them may cut some off.
+        """
+        return [(names, self._widened(walk, names[1])) for names, walk in super().take_renewed()]
+
+    def _widened(self, walk: Walk, addressee: str) -> Walk:
+        if addressee not in walk.reached:
+            return walk
+        trail, rule = walk.reached[addressee]
+        while trail.before:
+            trail = trail.before
+        for arrival in self._network.all_arrivals(trail.arrival)[1:]:
+            trail = Trail(arrival, trail)
+        return replace(walk, reached={addressee: (trail, rule)})
+
 
 class _Router:
     """A router as a device. Its kernel learns of its ports from the testbed, and it has no
-    controller, so it only has to say where frames would go.
+    controller, so it only has to say where frames go.
     """
 
     def __init__(self, number: int, network: RoutedNetwork) -> None:
         self._number, self._network = number, network
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
-        if in_port in self._network.shut_ports[self._number]:
+        network, address = self._network, IPV4_DST.read(frame.headers)
+        if in_port in network.shut_ports[self._number]:
             return Forwarding(dropped="disabled-port")
-        _, port, rule = self._network.choice_at(self._number, IPV4_DST.read(frame.headers))
-        exits = [] if port is None else [(port, frame)]
-        dropped = "" if exits else "drop-entry" if rule else "no-entry"
+        exits, dropped = list(network.worst_way((self._number, in_port, frame))[1]), ""
+        routes = network.routes_of(self._number)
+        route = next((it for it in routes if address & it.mask == it.prefix), None)
+        if not exits:
+            exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]
+        if not exits:
+            dropped = "no-entry" if not route else "not-forwarded" if route.ports else "drop-entry"
+        rule = route.as_rule() if route else None
         return Forwarding(exits, dropped=dropped, rule=rule, hashes_or_readdresses=True)
+
+    def _dead_ends_of(self, route: KernelRoute | None) -> list[int]:
+        """Nothing comes out of a port with no carrier, or of one where nobody answers ARP."""
+        network, wiring = self._network, self._network.wiring
+        return [
+            port
+            for port in (route.ports if route else ())
+            if not network.has_carrier(self._number, port)
+            or not (wiring.far_ends[self._number][port] or (self._number, port) in wiring.host_at)
+        ]
 
     def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
         return set(destinations)

@@ -8,15 +8,14 @@ from pathlib import Path
 import pytest
 
 from winnow import api
-from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
-from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import format_topology, load_topology
+from winnow.trace.violation import Hop
 
 pytestmark = pytest.mark.skipif(not shutil.which("ip"), reason="iproute2 is not installed")
 
@@ -83,26 +82,6 @@ def test_a_reboot_forgets_the_routes_and_a_crash_does_not(tmp_path: Path) -> Non
     assert (summary.inputs, summary.failed_inputs, summary.violation) == (9, (), None)
 
 
-@pytest.mark.parametrize(
-    ("kind", "address", "named"),
-    [
-        ("SOCK_RAW, 89", "'224.0.0.5', 0", "IP protocol 89 to 224.0.0.5"),
-        ("SOCK_DGRAM", "'{{ links[0].neighbour_address }}', 520", r"a packet to 100.64.1.\d:520"),
-        ("SOCK_DGRAM", "'192.0.2.9', 520", "an ARP request for 192.0.2.9"),
-    ],
-)
-def test_a_protocol_that_winnow_does_not_carry_gives_no_verdict(
-    tmp_path: Path, kind: str, address: str, named: str
-) -> None:
-    code = (
-        f"from socket import *; s = socket(AF_INET, {kind}); "
-        f"s.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'eth1'); s.sendto(b'hello', ({address}))"
-    )
-    with pytest.raises(ControllerError, match=named) as raised:
-        run(tmp_path, TARGET % (f'{sys.executable} -c "{code}"', ""), {"do": "settle"})
-    assert raised.value.reason is Reason.UNCONFIRMED
-
-
 ROUTE = "ip route add default via {{ links[0].neighbour_address }}"
 REACH = 'reach = [{ expect = "reach" }]'
 
@@ -117,12 +96,6 @@ def test_a_route_with_no_gateway_that_no_host_is_reached_by_costs_no_verdict(
 ) -> None:
     script = f"{ROUTE.replace('default', '10.0.0.0/8')}; ip route add default dev eth1"
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).outcome.ending == "clean"
-
-
-def test_a_router_that_switches_arp_off_does_not_pass(tmp_path: Path) -> None:
-    script = f"{ROUTE}; ip link set eth1 arp off"
-    summary = run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
-    assert "router 1 has ARP switched off" in summary.unjudged
 
 
 @pytest.mark.parametrize(
@@ -150,48 +123,93 @@ def test_a_router_that_changes_its_interface_still_reaches_its_neighbour(
     assert (summary.inputs, summary.failed_inputs, summary.warnings) == (1, (), ())
 
 
-@pytest.mark.parametrize(
-    ("script", "named"),
-    [
-        (f"{ROUTE} table 7; ip rule add lookup 7", "policy rules"),
-        (f"{ROUTE}; ip rule add to 10.0.0.0/8 blackhole", "policy rules"),
-        (f"{ROUTE}; ip rule del lookup main", "policy rules"),
-        ("ip link add near up type veth peer far", "the veth interface near"),
-        (f"{ROUTE}; ip route add blackhole 10.0.0.2 tos 0x10", "a route for one type of service"),
-        ("ip route add default via 192.0.2.9 dev eth1 onlink", "a route by 192.0.2.9"),
-        (f"{ROUTE}; ip route add blackhole 10.0.0.2 table local", "routes of its own in the local"),
-        (
-            f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0",
-            "a port in a bridge",
-        ),
-        (f"{ROUTE}; echo 0 > /proc/sys/net/ipv4/ip_forward", "forwarding switched off"),
-        ("ip route add default dev eth1", "a route with no gateway to 10.0.0.2"),
-        (
-            ROUTE + "; ip neighbour replace {{ links[0].neighbour_address }} dev eth1 "
-            "lladdr 02:de:ad:00:00:01 nud permanent",
-            "a static ARP entry for 100.64.1.",
-        ),
-    ],
-    ids=[
-        "correct by a rule",
-        "broken by a rule",
-        "broken for want of a rule",
-        "another device",
-        "a type of service",
-        "a gateway that is nobody",
-        "the local table",
-        "a bridge",
-        "no forwarding",
-        "no gateway",
-        "a static ARP entry",
-    ],
-)
-def test_forwarding_that_the_main_table_does_not_show_gives_no_verdict(
-    tmp_path: Path, script: str, named: str
+OTHER_HOST = "10.0.0.{{ 3 - switch }}"
+BY_TABLE_7 = f"{ROUTE} table 7; ip rule add to {OTHER_HOST} lookup 7"
+TUNNEL = """ip link add vx type vxlan id 9 dstport 4789 remote {{ links[0].neighbour_address }}
+ip address add 192.0.2.{{ switch }}/24 dev vx; ip link set vx up
+ip route add default via 192.0.2.{{ 3 - switch }}"""
+BRIDGE = """ip link add br0 up type bridge; ip link set eth1 master br0
+ip address flush dev eth1; ip address add 192.0.2.{{ switch }}/24 dev br0
+ip route add default via 192.0.2.{{ 3 - switch }}"""
+OWN_ADDRESSES = """sleep {{ switch - 1 }}; ip address add 192.0.2.{{ switch }}/24 dev eth1
+ip route add default via 192.0.2.{{ 3 - switch }}"""
+BY_IPV6 = """ip address add fe80::{{ switch }}/64 dev eth1
+ip -4 route add default via inet6 fe80::{{ 3 - switch }} dev eth1"""
+FORWARDING = {
+    "a policy rule": BY_TABLE_7,
+    "another device": f"{ROUTE}; ip link add near up type veth peer far",
+    "a tunnel": TUNNEL,
+    "a bridge": BRIDGE,
+    "its own addresses, one of them late": OWN_ADDRESSES,
+    "a next hop of IPv6": BY_IPV6,
+    "proxy ARP": f"{ROUTE}; ip route add {OTHER_HOST} dev eth1; "
+    "echo 1 > /proc/sys/net/ipv4/conf/eth1/proxy_arp; ip ntable change name arp_cache dev eth1 "
+    "proxy_delay 0",
+}
+DROPPING = {
+    "a rule that drops": f"{ROUTE}; ip rule add to 10.0.0.0/8 blackhole",
+    "no rule": f"{ROUTE}; ip rule add from 192.0.2.0/24 lookup 7; ip rule del lookup main",
+    "a gateway that is nobody": "ip route add default via 192.0.2.9 dev eth1 onlink",
+    "the local table": f"{ROUTE}; ip route add blackhole 10.0.0.2 table local",
+    "a short mask on the loopback": f"{ROUTE}; ip address add 10.0.0.250/24 dev lo",
+    "a bridge that is down": f"{ROUTE}; ip link add br0 type bridge; ip link set eth1 master br0",
+    "no forwarding": f"{ROUTE}; echo 0 > /proc/sys/net/ipv4/ip_forward",
+    "no gateway": "ip route add default dev eth1",
+    "no ARP": f"{ROUTE}; ip link set eth1 arp off",
+    "a wrong ARP entry": ROUTE + "; ip neighbour replace {{ links[0].neighbour_address }} dev eth1 "
+    "lladdr 02:de:ad:00:00:01 nud permanent",
+    "a wrong ARP entry for the host": ROUTE + "; ip neighbour replace 10.0.0.{{ switch }} dev eth2 "
+    "lladdr 02:de:ad:00:00:01 nud permanent",
+    "a policy of IPsec": f"{ROUTE}; ip xfrm policy add dst 10.0.0.0/8 dir fwd action block",
+    "a tunnel with two ids": TUNNEL.replace("id 9", "id {{ switch }}"),
+}
+
+
+@pytest.mark.parametrize("script", FORWARDING.values(), ids=FORWARDING)
+def test_routers_pass_however_their_kernels_forward(tmp_path: Path, script: str) -> None:
+    summary = run(tmp_path, TARGET % (f"set -e\n{script}", REACH), {"do": "settle"})
+    assert (summary.outcome.ending, summary.warnings) == ("clean", ())
+
+
+@pytest.mark.parametrize("script", DROPPING.values(), ids=DROPPING)
+def test_whatever_makes_a_kernel_drop_the_hosts_packets_is_a_blackhole(
+    tmp_path: Path, script: str
 ) -> None:
-    summary = run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
-    assert summary.outcome.ending == "unknown"
-    assert f"router 1 has {named}" in summary.unjudged
+    violation = run(tmp_path, TARGET % (f"set -e\n{script}", REACH), {"do": "settle"}).violation
+    assert violation
+    assert violation.invariant == "blackhole"
+
+
+def test_a_change_that_the_kernel_does_not_announce_is_judged_too(tmp_path: Path) -> None:
+    block = shell(2, "ip xfrm policy add dst 10.0.0.0/8 dir fwd action block")
+    violation = run(tmp_path, TARGET % (ROUTE, REACH), block).violation
+    assert violation
+    assert violation.after_input == 0
+    assert (violation.witnesses[0].kind, violation.witnesses[0].place) == (
+        "not-forwarded",
+        "switch 2",
+    )
+
+
+def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:
+    script = f"{TUNNEL}; ip route add default via 192.0.2.{{{{ 3 - switch }}}} table 7; "
+    violation = run(
+        tmp_path, TARGET % (script + "ip rule add to 10.0.0.0/8 lookup 7", REACH), {"do": "settle"}
+    ).violation
+    assert violation
+    assert violation.invariant == "loop"
+
+
+@pytest.mark.parametrize(
+    ("script", "ending"),
+    [(ROUTE, "violated"), (f"{ROUTE}; ip rule add ipproto tcp dport 23 prohibit", "clean")],
+)
+def test_a_filter_that_must_block_some_traffic_is_judged(
+    tmp_path: Path, script: str, ending: str
+) -> None:
+    check = """invariants = ["blackhole", "isolation"]
+reach = [{ traffic = "tcp:23", expect = "block" }, { expect = "reach" }]"""
+    assert run(tmp_path, TARGET % (script, check), {"do": "settle"}).outcome.ending == ending
 
 
 @pytest.mark.parametrize(
@@ -239,13 +257,24 @@ def test_a_next_hop_over_a_failed_link_is_used_as_a_stock_kernel_would(
     assert run(tmp_path, TARGET % (script, REACH), fault, spec=str(path)).outcome.ending == ending
 
 
+@pytest.mark.parametrize("port", [1, 9])
+def test_a_filter_on_either_of_two_equal_paths_is_found(tmp_path: Path, port: int) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    block = shell(2, f"ip rule add iif eth{port} to 10.0.0.2 blackhole")
+    violation = run(tmp_path, TARGET % (BY_BOTH_LINKS, REACH), block, spec=str(path)).violation
+    assert violation
+    assert violation.witnesses[0].path[-1] == Hop(2, port)
+
+
 def test_a_next_hop_into_the_loopback_is_a_blackhole_beside_a_good_one(tmp_path: Path) -> None:
     script = "ip route add default nexthop via {{ links[0].neighbour_address }} nexthop dev lo"
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).violation
 
 
 @pytest.mark.parametrize(
-    ("via", "ending"), [("via {{ links[0].neighbour_address }}", "clean"), ("", "unknown")]
+    ("via", "ending"), [("via {{ links[0].neighbour_address }}", "clean"), ("", "violated")]
 )
 def test_a_route_that_names_only_a_next_hop_object_is_followed(
     tmp_path: Path, via: str, ending: str

@@ -135,9 +135,13 @@ def test_a_fabric_is_not_blamed_while_its_only_spine_has_no_daemon(
     assert "blackhole" in trace.summary.idle_invariants
 
 
-def test_sessions_with_a_password_are_refused_by_name_and_not_blamed(tmp_path: Path) -> None:
+def test_sessions_with_a_password_come_up_and_are_not_blamed(tmp_path: Path) -> None:
     target = bird_with(tmp_path, "  bfd;", '  password "secret";')
-    with pytest.raises(ControllerError, match="sent a call with a TCP password") as raised:
+    summary = run(tmp_path, target, "ring:2", SETTLE).summary
+    assert summary.outcome.ending == "clean"
+    assert "a call with a TCP password" in summary.warnings[0]
+    target = bird_with(tmp_path, "  bfd;", '  password "secret{{ switch }}";')
+    with pytest.raises(ControllerError, match="a call with a TCP password") as raised:
         run(tmp_path, target, "ring:2", SETTLE)
     assert raised.value.reason is Reason.UNCONFIRMED
 

@@ -154,6 +154,8 @@ HOST = {"name": "a", "mac": "02:00:00:00:00:01", "ip": "2001:db8::1", "switch": 
         ("net.py", "from mininet.topo import Topo", "scripts, such as Mininet's, are not read"),
         ("net.csv", "a,b", ".csv files are not read"),
         ("net.yaml", "services: {}", "no containerlab topology"),
+        ("net.yml", "nodes: [east, west]\nlinks: [east-west]", "netlab create"),
+        ("net.yml", "topology: {nodes: {east: {kind: linux.}}}", "the kind of east"),
         ("net.yaml", LAB.replace('"east:eth1', '"eats:eth1'), '"eats", which is no node'),
         ("net.dot", "graph { h1 -- h2 }", "joins the hosts h1 and h2"),
         ("net.dot", 'graph { h1 [mac="x"]; h1 -- s1 }', "is no MAC address"),
@@ -245,3 +247,23 @@ def test_a_drawing_keeps_its_hosts_numbers_and_ports_however_it_gives_them(
 def test_a_labs_node_with_one_cable_is_a_switch_if_it_has_a_dpid(tmp_path: Path) -> None:
     lab = HOST_AT_PORT_5_OF_SWITCH_16["inherited.yml"].replace("role: server", "dpid: 12")
     assert load_topology(written(tmp_path, "lab.yml", lab)).switches == (16, 12)
+
+
+def test_each_node_of_a_lab_whose_role_is_guessed_is_named(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    (path := tmp_path / "lab.yml").write_text("""
+topology:
+  defaults: {kind: linux}
+  nodes: {core: {labels: {role: switch}}, edge: {kind: srl}, stub: , bonded: , typo: {kind: linx}}
+  links:
+    - endpoints: ["core:eth1", "edge:eth1"]
+    - endpoints: ["core:eth2", "stub:eth1"]
+    - endpoints: ["core:eth3", "bonded:eth1"]
+    - endpoints: ["edge:eth2", "bonded:eth2"]
+    - endpoints: ["edge:eth3", "typo:eth1"]
+""")
+    load_topology(str(path))
+    hosts, switches = caplog.messages
+    assert "to stub, so each is taken for a host" in hosts
+    assert "to bonded and typo, so each is taken for a switch" in switches

@@ -38,6 +38,7 @@ LOSSES = (
     "no-entry",
     "not-passed-on",
     "drop-entry",
+    "not-forwarded",
     "ingress-port",
     "dead-port",
     "empty-port",

@@ -125,14 +125,7 @@ class Proxy:
         relays = [each for each in recorded if affects(line, each.request)]
         for relay in relays:
             relay.reset()
-        return bool(relays)
-
-    def sever(self, called_host: str) -> list[Relay]:
-        """Silently ends the connections to this address. The caller must reset them later."""
-        relays = [it for it in self._relays if it.is_open and it.called_host == called_host]
-        for relay in relays:
-            relay.sever()
-        return relays
+        return self.wiring.reset(line) or bool(relays)
 
     def complaints(self) -> list[str]:
         complaints = {self._turned_away, *(relay.complaint for relay in self._relays)} - {""}

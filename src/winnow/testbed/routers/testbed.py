@@ -7,34 +7,53 @@ daemon is out passes no routes on, and no correct fabric could make up for that.
 """
 
 from collections.abc import Callable
+from contextlib import closing
 from functools import partial
 from pathlib import Path
+from socket import AF_NETLINK, NETLINK_ROUTE
 
 from winnow.fabric.routing import RoutedNetwork
+from winnow.fabric.wiring import Place
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.processes.process import Process
+from winnow.testbed.routers.cables import Cables
 from winnow.testbed.routers.kernel import RouterKernel
+from winnow.testbed.routers.kernel_tables import neighbour_overflows
 from winnow.testbed.routers.plan import fill_in_files, plan_routers
+from winnow.testbed.routers.probes import Probes
+from winnow.testbed.routers.streams import Stream
+from winnow.testbed.routers.tap import Tap
 from winnow.testbed.routers.wiring import RouterWiring
 from winnow.testbed.system.addresses import Addresses
 from winnow.testbed.system.namespaces import HOW_TO_ALLOW, testbed_failure, why_denied
 from winnow.testbed.system.ports import Ports
-from winnow.testbed.system.stacks import why_no_stacks
+from winnow.testbed.system.stacks import PrivateStack, why_no_stacks
 from winnow.testbed.testbed import Testbed
-from winnow.testbed.wire.relay import Relay
 from winnow.trace.errors import BadInputError
+from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.routers import suits_routers
-from winnow.trace.targets.target import AT_ONCE, Target
+from winnow.trace.targets.target import Target
+
+_PROBINGS_IN_GRACE = 8
+_NO_ROOM_FOR_NEIGHBOURS = (
+    "That may be only because the machine has dropped packets for lack of room for neighbours "
+    "(raise `sysctl net.ipv4.neigh.default.gc_thresh3`, and the same for ipv6)"
+)
 
 
 class RouterTestbed(Testbed):
     network: RoutedNetwork
+    wiring: RouterWiring
 
     def __post_init__(self) -> None:
         self._plans = plan_routers(self.topology)
         self._kernels: dict[int, RouterKernel] = {}
         self._rewirings = -1  # the network's count, when the kernels were last made to agree
         self._powered = set(self._plans)
-        self._severed: dict[str, list[Relay]] = {}  # by each address on a link that is down
+        self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
+        self._macs: dict[Place, bytes] = {}
+        self._probe_anew_at_s = 0.0
         super().__post_init__()
         self.write_templates(self.target, Path)
         self._follow_the_network()
@@ -47,7 +66,7 @@ class RouterTestbed(Testbed):
                 (folder / name).write_text(text, encoding="utf-8")
 
     def _make_network(self) -> RoutedNetwork:
-        return RoutedNetwork(self.topology, lambda switch: self._kernels[switch].routes())
+        return RoutedNetwork(self.topology)
 
     def _make_wiring(self) -> RouterWiring:
         namespaces, resources = self.namespaces, self.resources
@@ -63,32 +82,60 @@ class RouterTestbed(Testbed):
                 raise BadInputError(f"{what} (make it, or take it out of `scratch`)") from error
         ports = resources.enter_context(Ports(self.layout.fixed_ports))
         addresses = Addresses(self.layout, ports, has_fronts=False)
-        judges_routes = bool({*self.target.check.invariants} - {*AT_ONCE})
-        hosts = [each.ip for each in self.topology.hosts]
-        wiring = RouterWiring(
-            addresses, self.exchange, self._kernels, hosts, judges_routes=judges_routes
-        )
         try:
+            outside = resources.enter_context(closing(PrivateStack(namespaces)))
+            tap = Tap(outside, sum(len(plan.ends) for plan in self._plans.values()))
+            resources.callback(tap.close)
+            self._outside = outside.make_special(AF_NETLINK, NETLINK_ROUTE)
+            self._overflows = neighbour_overflows(resources.enter_context(self._outside))
             for switch, plan in self._plans.items():
-                kernel = self._kernels[switch] = RouterKernel(plan, namespaces, resources)
-                self.poller.watch(kernel.news.fileno(), partial(self._note_routes, switch))
+                kernel = self._kernels[switch] = RouterKernel(plan, outside, namespaces, resources)
+                self.poller.watch(kernel.news.fileno(), partial(self._read_news, switch))
                 resources.callback(self._forget_news, switch)
-            resources.callback(wiring.close)
-            wiring.connect_all()
         except OSError as error:
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
-        return wiring
+        self._cables = Cables(tap, self.network.wiring, self.poller)
+        self.network.read_routes = lambda switch: self._kernels[switch].routes()
+        self.network.forward = Probes(self._cables, self._kernels, self.network.wiring).forward
+        wiring = RouterWiring(addresses, self.exchange, self._cables, self._kernels)
+        return resources.enter_context(closing(wiring))
 
-    def _note_routes(self, switch: int) -> None:
-        self._kernels[switch].discard_news()
-        self._kernels[switch].stand_in_for_arp()
+    def _read_news(self, switch: int) -> None:
+        if self._kernels[switch].read_news():
+            self._note_changes(switch)
+
+    def _note_changes(self, switch: int) -> None:
+        kernel = self._kernels[switch]
+        kernel.forget_tables()
         self.network.note_routes(switch)
-        self.network.note_shut_ports(switch, self._kernels[switch].shut_ports())
+        self.network.note_shut_ports(switch, kernel.shut_ports())
+        for port, mac in kernel.macs.items():
+            far_end = self._cables.far_end((switch, port))
+            if self._macs.setdefault((switch, port), mac) != mac and far_end:
+                self._macs[switch, port] = mac
+                self._kernels[far_end[0]].forget_neighbours(far_end[1])
+                self.network.forget_ways([far_end[0]])
+        self._cables.ask_again(switch)
 
     def tend(self, *, flushes: bool = True) -> bool:
         if self._rewirings != self.network.rewirings:
             self._follow_the_network()
+        if self.now_s >= self._probe_anew_at_s:
+            self._probe_anew()
+        self.wiring.tend_streams()
         return super().tend(flushes=flushes)
+
+    def _probe_anew(self) -> None:
+        """A kernel gives no news of its filters, so what probes have shown is soon forgotten."""
+        self._probe_anew_at_s = self.now_s + self.target.check.grace_s / _PROBINGS_IN_GRACE
+        self.network.forget_ways(list(self._kernels))
+
+    def run_command_of(
+        self, input_name: str, number: int, command: tuple[str, ...], is_refusable: bool = False
+    ) -> Process:
+        process = super().run_command_of(input_name, number, command, is_refusable)
+        self._probe_anew()
+        return process
 
     def _follow_the_network(self) -> None:
         network, wiring = self.network, self.network.wiring
@@ -98,23 +145,28 @@ class RouterTestbed(Testbed):
             switch: {it: wiring.is_up(switch) and network.has_carrier(switch, it) for it in ports}
             for switch, ports in wiring.far_ends.items()
         }
-        links = ((switch, link) for switch, plan in self._plans.items() for link in plan.links)
-        dark = {link.address for switch, link in links if not carriers[switch][link.port]}
-        for address in sorted(dark - self._severed.keys()):
-            self._severed[address] = self.proxy.sever(address)
+        links = ((switch, link.port) for switch, it in self._plans.items() for link in it.links)
+        dark = {(switch, port) for switch, port in links if not carriers[switch][port]}
+        for place in sorted(dark - self._severed.keys()):
+            self._severed[place] = self.wiring.sever(place)
+            self._cables.forget_questions(place)
         for switch in sorted(self._powered & wiring.down_switches):
             self._power_off(switch)
         try:
             for switch, kernel in self._kernels.items():
-                kernel.set_carriers(carriers[switch])
-                hosts = (wiring.host_at.get((switch, end.port)) for end in kernel.plan.edge_ports)
-                ends = zip(kernel.plan.edge_ports, hosts, strict=True)
-                kernel.set_hosts({end.port: host.ip for end, host in ends if host})
+                hosts = {it.port: wiring.host_at.get((switch, it.port)) for it in kernel.plan.ends}
+                changed = kernel.set_carriers(carriers[switch])
+                changed += kernel.set_hosts({port: it.ip for port, it in hosts.items() if it})
+                for port in changed:
+                    self._cables.announce((switch, port))
+                if changed:
+                    kernel.forget_tables()
+                    network.forget_ways([switch])
         except OSError as error:
             raise testbed_failure(f"a router's interface cannot be changed: {error}") from error
-        for address in sorted(self._severed.keys() - dark):
-            for relay in self._severed.pop(address):
-                relay.reset_the_severed()
+        for place in sorted(self._severed.keys() - dark):
+            for stream in self._severed.pop(place):
+                stream.reset()
         for switch in sorted(self._plans.keys() - self._powered - wiring.down_switches):
             self._powered.add(switch)
             self.supervisor.start(switch)
@@ -129,17 +181,16 @@ class RouterTestbed(Testbed):
             (kernel := self._kernels[switch]).reboot()
         except OSError as error:
             raise testbed_failure(f"a router's network cannot be made anew: {error}") from error
-        self.poller.watch(kernel.news.fileno(), partial(self._note_routes, switch))
-        self._note_routes(switch)
+        self.poller.watch(kernel.news.fileno(), partial(self._read_news, switch))
+        self._note_changes(switch)
 
     def _forget_news(self, switch: int) -> None:
         self.poller.forget(self._kernels[switch].news.fileno())
 
-    def stop(self) -> None:
-        super().stop()
-        while self._severed:
-            for relay in self._severed.popitem()[1]:
-                relay.reset_the_severed()
+    def require_a_fair_network(self, failure: str) -> None:
+        if neighbour_overflows(self._outside) > self._overflows:
+            raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
+        super().require_a_fair_network(failure)
 
     def can_have(self, line: Line) -> bool:
         return suits_routers(line) and (

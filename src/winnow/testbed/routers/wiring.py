@@ -1,26 +1,54 @@
-"""Joins the routers: in each one's outside, Winnow listens on the declared ports of its neighbours.
+"""Finds the routers' messages among the frames on their links, and gives them to the exchange.
 
-A call from router 1 to 100.64.1.3:179 is taken in the outside of router 1, and put through from
-the outside of router 3, where Winnow has router 1's address. A router's processes share a network,
-so a call is taken to be from the process that has the same port itself.
+    TCP                                 streams.py. It is recorded if its port is declared
+    UDP to or from a declared port      each datagram is a message, on the first link that it takes
+    OSPF and IS-IS                      each packet is a message
+    every other frame                   crosses its link at once
+
+A router's processes share a network, so a message is taken to be from the process that has the same
+port itself. OSPF and IS-IS have no ports, and belong to the process that is named after them.
 """
 
-from collections.abc import Collection, Iterator
-from functools import partial
-from socket import socket
+from collections.abc import Iterator, Mapping
+from socket import IPPROTO_TCP, IPPROTO_UDP
 
-from winnow.testbed.channels.datagrams import Datagrams, PathToPort
-from winnow.testbed.channels.doors import AcceptedCall, Bell, Door
+from winnow.fabric.wiring import Place
+from winnow.protocols.bfd import bfd_label
+from winnow.protocols.link_state import OSPF_PROTOCOL, isis_in, isis_label, ospf_label
+from winnow.protocols.packets import ACK, SYN, Packet, Segment
+from winnow.testbed.policy import Channel
+from winnow.testbed.routers.cables import Cables
 from winnow.testbed.routers.kernel import RouterKernel
-from winnow.testbed.routers.plan import LinkEnd
-from winnow.testbed.routers.uncarried import UncarriedWatch
+from winnow.testbed.routers.streams import OWN_MARK, Called, Sockets, Stream
 from winnow.testbed.system.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.system.dialing import Dial
 from winnow.testbed.system.namespaces import Entrance
-from winnow.testbed.system.netlink import Address
 from winnow.testbed.system.ports import LOOPBACK
+from winnow.testbed.wire.conditions import affects
 from winnow.testbed.wire.exchange import Exchange
-from winnow.testbed.wire.wiring import Incoming, ProcessWiring
+from winnow.testbed.wire.relay import stuck_complaint
+from winnow.testbed.wire.wiring import ProcessWiring
+from winnow.trace.events import MessageRoute
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.processes import ChannelSpec
+
+_SIGNATURE_OPTIONS = (19, 29)  # TCP-MD5 and TCP-AO
+_UDP_HEADER_BYTES = 8
+_LASTING_CALL_S = 0.5
+_MOST_LANES = 4096  # a process may send each datagram from a new socket
+
+
+class _Lane:
+    """The datagrams from one socket to another. The exchange has only their contents."""
+
+    def __init__(self, cables: Cables, ends: tuple[int, int], route: MessageRoute) -> None:
+        self.channel = Channel(~ends[0], ~ends[1], self._deliver, route=route)
+        self._cables = cables
+        self.frames: dict[int, tuple[bytes, Place, bytes]] = {}  # by the `id` of their contents
+
+    def _deliver(self, contents: bytes) -> None:
+        _, place, frame = self.frames.pop(id(contents))
+        self._cables.cross(place, frame)
 
 
 class RouterWiring(ProcessWiring):
@@ -30,81 +58,189 @@ class RouterWiring(ProcessWiring):
         self,
         addresses: Addresses,
         exchange: Exchange,
-        kernels: dict[int, RouterKernel],
-        hosts: Collection[str],
-        *,
-        judges_routes: bool,
+        cables: Cables,
+        kernels: Mapping[int, RouterKernel],
     ) -> None:
         super().__init__(addresses, exchange)
-        self._kernels, self._hosts = kernels, hosts
-        self._judges_routes = judges_routes
-        self._datagrams = Datagrams(
-            partial(next, self.numbers), self.note_use, addresses.layout.channels
-        )
-        self._doors: dict[Address, Door] = {}
-        self._bells: list[Bell] = []
-        self._watches: list[UncarriedWatch] = []
-        self._uncarried = ""
+        self._cables, self._kernels, self._layout = cables, kernels, addresses.layout
+        self._names = {spec.port: name for name, spec in self._layout.channels.items()}
+        self._streams: dict[Sockets, Stream] = {}
+        self._in_need: dict[Stream, None] = {}
+        self._lanes: dict[tuple[object, ...], _Lane] = {}  # the one used longest ago comes first
+        self._unrecorded = ""
         self._alive: set[ProcessId] = set()
-        self.uncalled_links: set[frozenset[str]] = set()  # each by its two addresses
+        links = ((switch, link.port) for switch, it in kernels.items() for link in it.plan.links)
+        self._uncalled_ports = set(links) if self._names else set()
+        cables.on_frame = self._take
+        self.poller.urgent[self] = None  # it carries heartbeats
 
-    def connect_all(self) -> None:
-        for switch, kernel in self._kernels.items():
-            self._bells.append(bell := Bell(kernel.outside))
-            self.poller.watch(bell.fileno(), partial(self._answer, bell))
-            watch = UncarriedWatch(kernel.outside, self.addresses.layout.fixed_ports)
-            self._watches.append(watch)
-            self.poller.watch(watch.socket.fileno(), partial(self._note_uncarried, switch, watch))
-        for endpoint in self.addresses.endpoints:
-            for link in self._kernels[endpoint.owner.machine].plan.links:
-                self._listen_for(endpoint, link)
+    def _take(self, place: Place, frame: bytes, packet: Packet | None) -> None:
+        far_end = self._cables.far_end(place)
+        assert far_end
+        if packet and packet.protocol == IPPROTO_TCP:
+            self._take_segment(place, frame, packet)
+        elif packet and packet.protocol == IPPROTO_UDP:
+            self._take_datagram(place, frame, packet, far_end[0])
+        elif packet and packet.protocol == OSPF_PROTOCOL and packet.source in self._own(place[0]):
+            lane = self._lane((place, "ospf"), place[0], far_end[0], "ospf")
+            self._send(lane, place, frame, packet.payload, ospf_label(packet.payload))
+        elif not packet and (contents := isis_in(frame)):
+            lane = self._lane((place, "isis"), place[0], far_end[0], "isis")
+            self._send(lane, place, frame, contents, isis_label(contents))
+        else:
+            self._cables.cross(place, frame)
 
-    def _listen_for(self, endpoint: Endpoint, link: LinkEnd) -> None:
-        owner, port = endpoint.owner, endpoint.real_port
-        caller = owner._replace(machine=link.neighbour)
-        near, far = (self._kernels[each.machine].outside for each in (caller, owner))
-        door = Door(endpoint, caller, near, link.address, far, self.poller, self._take_call)
-        self._doors[link.address, port] = door
-        door.set_state("guarded")
-        self.uncalled_links.add(frozenset((link.address, link.neighbour_address)))
-        way = PathToPort(caller, near, owner, far, port, link.address)
-        self._datagrams.open(way, link.address, endpoint.channel, self.exchange)
+    def _own(self, switch: int) -> set[bytes]:
+        return self._kernels[switch].addresses
 
-    def _answer(self, bell: Bell) -> None:
-        for ring in bell.rings():
-            if door := self._doors.get(ring.called):
-                is_open = self._listens(door.endpoint.owner, ring.called)
-                (bell.repeat if is_open else bell.refuse)(ring)
+    def _take_datagram(self, place: Place, frame: bytes, packet: Packet, neighbour: int) -> None:
+        source_port, port = packet.ports
+        name = self._names.get(port) or self._names.get(source_port)
+        if not (name and packet.source in self._own(place[0])):
+            return self._cables.cross(place, frame)
+        owners = (it for it in (neighbour, *self._kernels) if packet.dest in self._own(it))
+        key = place[0], packet.source, packet.dest, source_port, port
+        lane = self._lane(key, place[0], next(owners, neighbour), name, port not in self._names)
+        contents = packet.payload[_UDP_HEADER_BYTES:]
+        is_bfd = self._layout.channels[name].framing == "bfd"
+        return self._send(lane, place, frame, contents, bfd_label(contents) if is_bfd else "")
 
-    def _listens(self, process: ProcessId, address: Address) -> bool:
-        inside = self._kernels[process.machine].inside
-        return process in self._alive and inside.has_listener(address)
+    def _process_for(self, channel: str) -> str:
+        if owner := self._layout.owners.get(channel):
+            return owner.name
+        names = list(self._layout.processes)
+        return next((name for name in names if channel and channel in name.lower()), names[0])
 
-    def _take_call(self, door: Door, call: AcceptedCall) -> None:
-        assert door.caller
-        self.uncalled_links = {each for each in self.uncalled_links if door.host not in each}
-        dial = Dial(door.far_stack, [door.host], door.endpoint.real_port, call.source)
-        self.on_call(Incoming(call, door.caller, door.endpoint, dial, may_wait=False))
+    def _lane(
+        self, key: tuple[object, ...], sender: int, receiver: int, name: str, is_reply: bool = False
+    ) -> _Lane:
+        if not (lane := self._lanes.pop(key := (*key, receiver), None)):
+            process = self._process_for(name)
+            route = MessageRoute(name, process, process, next(self.numbers), is_reply)
+            lane = _Lane(self._cables, (sender, receiver), route)
+            self.note_use(lane.channel)
+        self._lanes[key] = lane
+        if len(self._lanes) > _MOST_LANES:
+            oldest = self._lanes.pop(next(iter(self._lanes)))
+            if not oldest.frames:
+                self.exchange.close(oldest.channel)
+        return lane
 
-    def _note_uncarried(self, switch: int, watch: UncarriedWatch) -> None:
-        self.poller.forget(watch.socket.fileno())
-        self._uncarried = self._uncarried or (
-            f"router {switch} sent {watch.describe_next()}, which Winnow does not carry (only "
-            "plain TCP and UDP pass, between a link's IPv4 addresses, to a port under `ports`)"
+    def _send(self, lane: _Lane, place: Place, frame: bytes, contents: bytes, label: str) -> None:
+        if not (lane.channel.held or self.exchange.conditions.is_in_transit(lane.channel)):
+            lane.frames.clear()  # those were lost
+        lane.frames[id(contents)] = contents, place, frame
+        self.exchange.send(lane.channel, contents, label=label)
+
+    def _take_segment(self, place: Place, frame: bytes, packet: Packet) -> None:
+        segment = Segment.parse(packet.payload)
+        there = (packet.source, packet.dest, *segment.ports)
+        back = (packet.dest, packet.source, *segment.ports[::-1])
+        stream = self._streams.get(there)
+        is_call = segment.flags & (SYN | ACK) == SYN
+        if segment.urgent == OWN_MARK:
+            self._cables.cross(place, frame)
+        elif is_call and segment.options_by_kind().keys() & _SIGNATURE_OPTIONS:
+            self._note_signed(place, segment)
+            self._cables.cross(place, frame)
+        elif is_call and not (stream and stream.first_sequence == segment.sequence):
+            self._open(
+                Stream(self._cables, (place, packet, segment), self._answer, self._note_need)
+            )
+        elif stream and stream.is_open:
+            stream.take(0, place, packet, segment)
+        elif (stream := self._streams.get(back)) and stream.is_open:
+            stream.take(1, place, packet, segment)
+            if segment.flags & SYN and stream.called and stream.called.channel:
+                for channel in stream.channels:
+                    self.note_use(channel)
+        else:
+            self._cables.cross(place, frame)
+
+    def _note_signed(self, place: Place, call: Segment) -> None:
+        self._uncalled_ports.discard(place)
+        self._unrecorded = self._unrecorded or (
+            f"router {place[0]} made a call with a TCP password to port {call.ports[1]}, whose "
+            "messages Winnow can neither record nor keep on the daemons' clock (leave it out)"
         )
+
+    def _open(self, stream: Stream) -> None:
+        if earlier := self._streams.get(stream.sockets):
+            earlier.close()
+        self._streams[stream.sockets] = stream
+
+    def _answer(self, stream: Stream, place: Place) -> Called:
+        caller = stream.ends[0]
+        name = self._names.get(caller.ports[1], "")
+        process = self._process_for(name)
+        ends = ProcessId(caller.place[0], process), ProcessId(place[0], process)
+        if not name:
+            return Called(0, ends, "", ChannelSpec(), self._bypass, self.poller.now_s)
+        spec = self._layout.channels[name]
+        spec = ChannelSpec(port=spec.port) if spec.tls else spec
+        return Called(next(self.numbers), ends, name, spec, self.exchange, self.poller.now_s)
+
+    def _note_need(self, stream: Stream) -> None:
+        self._in_need[stream] = None
+        self.poller.unflushed[self] = None
+
+    @property
+    def has_unsent(self) -> bool:
+        return bool(self._in_need) or self._cables.has_unsent
+
+    def read(self) -> None:
+        self._cables.read()
+
+    def flush(self) -> None:
+        with self._cables.lock:
+            self.tend_streams()
+            self._cables.flush()
+
+    def tend_streams(self) -> None:
+        for stream in list(self._in_need):
+            stream.tend(self.poller.now_s)
+            if not stream.needs_tending:
+                del self._in_need[stream]
+            if not stream.is_open and self._streams.get(stream.sockets) is stream:
+                del self._streams[stream.sockets]
+
+    def tend(self) -> None:
+        """`tend_streams` is called earlier in the loop, so that what it sends is flushed."""
+
+    def sever(self, place: Place) -> list[Stream]:
+        """Silently ends the connections between the two ends of a link that has failed. The caller
+        must reset them later. A kernel would repeat what it has lost there only in real time.
+        """
+        ends = [place, self._cables.far_end(place)]
+        streams = [it for it in self._streams.values() if [end.place for end in it.ends] == ends]
+        for stream in streams:
+            stream.sever()
+        return streams
+
+    def reset(self, line: Line) -> bool:
+        recorded = (it for it in self._streams.values() if it.called and it.called.channel)
+        streams = [
+            it for it in recorded if it.channels[0].is_open and affects(line, it.channels[0])
+        ]
+        for stream in streams:
+            stream.reset()
+        return bool(streams)
+
+    @property
+    def has_links_without_a_session(self) -> bool:
+        """Two routers that call each other at once may both hang up, so a call must last."""
+        for stream in self._streams.values():
+            if stream.called and self.poller.now_s - stream.called.at_s >= _LASTING_CALL_S:
+                self._uncalled_ports -= {end.place for end in stream.ends}
+        return bool(self._uncalled_ports)
 
     def why_unfaithful(self) -> str:
-        """The main table may then show a black hole that is none, or hide one."""
-        for switch, kernel in self._kernels.items() if self._judges_routes else ():
-            if what := kernel.unmodelled_forwarding(self._hosts):
-                return (
-                    f"router {switch} has {what}, which Winnow cannot judge (it follows only the "
-                    "main IPv4 table, from port to port)"
-                )
-        return ""
+        return self._cables.why_unfaithful
 
     def missed_calls(self) -> list[str]:
-        return [self._uncarried] if self._uncarried else []
+        stuck = (it.called for it in self._streams.values() if it.is_stuck)
+        complaints = {stuck_complaint(it.channel, it.spec) for it in stuck if it}
+        return sorted({self._unrecorded, self._cables.complaint, *complaints} - {""})
 
     def entrance(self, process: ProcessId) -> Entrance:
         return self._kernels[process.machine].entrance
@@ -114,21 +250,19 @@ class RouterWiring(ProcessWiring):
 
     def set_alive(self, process: ProcessId, is_alive: bool) -> None:
         (self._alive.add if is_alive else self._alive.discard)(process)
+        for stream in () if is_alive else self._streams.values():
+            if stream.called and stream.called.channel and process in stream.called.ends:
+                stream.lose_messages()
 
     def is_closed(self, endpoint: Endpoint) -> bool:
-        return not self._listens(endpoint.owner, (LOOPBACK, endpoint.real_port))
-
-    def tend(self) -> None:
-        """Nothing is polled."""
+        inside = self._kernels[endpoint.owner.machine].inside
+        is_alive = endpoint.owner in self._alive
+        return not (is_alive and inside.has_listener((LOOPBACK, endpoint.real_port)))
 
     def unrecorded_pairs(self) -> Iterator[tuple[ProcessId, ProcessId]]:
         return iter(())
 
     def close(self) -> None:
-        while self._doors:
-            self._doors.popitem()[1].close()
-        self._datagrams.close()
-        watched: list[Bell | socket] = [*self._bells, *(it.socket for it in self._watches)]
-        for each in watched:
-            self.poller.forget(each.fileno())
-            each.close()
+        self.poller.urgent.pop(self, None)
+        self.poller.unflushed.pop(self, None)
+        self._cables.close()

@@ -21,7 +21,6 @@ from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.openflow.control import ControlPort
 from winnow.testbed.pacing.strides import SHORTEST_S
-from winnow.testbed.routers.wiring import RouterWiring
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.hosts import Hosts
 from winnow.testbed.testbed import Testbed
@@ -86,9 +85,9 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
             what = f"replica {replica.number} accepted no OpenFlow connection within {limit_s:g} s"
             remedy = f"It must listen at 127.0.0.1 on {{openflow_port}}; {if_slow}"
             _fail(f"{what}. {remedy}", replica.log_tail)
-    if isinstance(wiring := testbed.wiring, RouterWiring):
-        # A fabric with detours is correct before all its sessions are up. Some links may have none.
-        testbed.run_until(lambda: not wiring.uncalled_links, testbed.target.check.grace_s)
+    # Routers with detours are correct before all their sessions are up. Some links may have none.
+    wiring = testbed.wiring
+    testbed.run_until(lambda: not wiring.has_links_without_a_session, testbed.target.check.grace_s)
     testbed.run_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)

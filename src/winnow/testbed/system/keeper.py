@@ -79,7 +79,10 @@ def _make_network_to_hand_over() -> int:
         for table in ("uid_map", "gid_map"):
             with open(f"/proc/self/{table}", "rb") as known:  # noqa: PTH123
                 same = [b"%s %s %s\n" % (at, at, count) for at, _, count in map(bytes.split, known)]
-            _write(f"/proc/{child}/{table}", b"".join(same))
+            # Some daemons start only as root. So a user who is alone here is root in there.
+            alone = b"0 %s 1\n" % same[0].split()[0]
+            is_alone = len(same) == 1 and same[0].endswith(b" 1\n")
+            _write(f"/proc/{child}/{table}", alone if is_alone else b"".join(same))
     finally:
         network = _take_network_of(child)
     return network
@@ -142,6 +145,14 @@ def _reserve_ports(network: int, ports: bytes) -> None:
     _write("/proc/sys/net/ipv4/ip_local_reserved_ports", ports)
 
 
+def _change_settings(network: int, settings: dict[str, str]) -> None:
+    """Leaves out those that this kernel lacks, as one without IPv6 does."""
+    _check(_libc.setns(network, _NEW_NETWORK))
+    for name, value in settings.items():
+        if os.path.exists(path := f"/proc/sys/net/{name}"):  # noqa: PTH110
+            _write(path, value.encode())
+
+
 def _open_table(network: int, name: str) -> list[int]:
     _check(_libc.setns(network, _NEW_NETWORK))
     return [os.open(f"/proc/self/net/{name}", os.O_RDONLY)]
@@ -185,6 +196,7 @@ def _serve(winnow: _socket.socket) -> None:
         _make_network_to_hand_over,
         _renew_network,
         _reserve_ports,
+        _change_settings,
         _open_table,
         _make_sockets,
         _fork_reaper,

@@ -158,6 +158,10 @@ class Namespaces:
                     return table.read()
         return ""
 
+    def change_settings(self, network: int, settings: dict[str, str]) -> None:
+        """Each is named by its path below /proc/sys/net."""
+        self._ask("change_settings", network, settings)
+
     def make_sockets(
         self, network: int, family: int, kind: int, protocol: int, count: int
     ) -> list[int]:

@@ -29,13 +29,14 @@ from winnow.testbed.wire.framing.pieces import (
 from winnow.testbed.wire.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.wire.hang_ups import HangUp
 from winnow.trace.events import MessageRoute
+from winnow.trace.targets.processes import ChannelSpec
 
 _STUCK_AFTER_S = 1.0  # over loopback, no message takes that long to write
 _LINE_END = re.compile(rb"\r?\n|\r")
 
 
 @dataclass(eq=False)
-class _Flow:
+class FramedFlow:
     """One direction of a relayed connection. It cuts what it reads into messages."""
 
     channel: Channel
@@ -114,15 +115,37 @@ class _Flow:
         self.stop_framing()
         self.sender_is_done = True
 
+    @property
+    def has_messages_under_way(self) -> bool:
+        return bool(self.channel.held) or self.exchange.conditions.is_in_transit(self.channel)
+
     def has_run_out(self, receiver: Wire) -> bool:
         """Whether the sender has closed its side, and every message that it sent before that has
         been delivered. Only then may the receiver be told.
         """
         if receiver.has_unsent:
             receiver.flush()  # the poller no longer retries a wire that has been read to its end
-        is_on_its_way = self.exchange.conditions.is_in_transit(self.channel)
-        is_drained = not (self.channel.held or is_on_its_way or receiver.has_unsent)
-        return self.sender_is_done and is_drained
+        return self.sender_is_done and not (self.has_messages_under_way or receiver.has_unsent)
+
+
+def stop_framing(
+    flows: list[FramedFlow], port: str, spec: ChannelSpec, reason: str, reset: Callable[[], None]
+) -> None:
+    """Passes both directions of a connection on as they come, since one has not fitted."""
+    flows[0].exchange.recording.warn(
+        f'a connection to port "{port}" does not fit `framing = "{spec.framing}"`, and was passed '
+        f"on as it came: {reason}"
+    )
+    for flow in flows:
+        flow.channel.reset = reset  # its pieces are no longer whole messages
+        flow.stop_framing()
+
+
+def stuck_complaint(port: str, spec: ChannelSpec) -> str:
+    return (
+        f'what was sent on port "{port}" makes no whole message, and has not been passed on; is '
+        f'`framing = "{spec.framing}"` right? With "opaque", `winnow check` suggests one'
+    )
 
 
 @dataclass(eq=False)
@@ -140,12 +163,11 @@ class Relay:
 
     def __post_init__(self) -> None:
         self.ends, spec = (self.caller, self.called.owner), self.called.spec
-        self.called_host: str = self.accepted.getsockname()[0]
         self._wires: list[Wire] = []  # to the caller and to the callee, once that has answered
         self.refused_at_idle_s: float | None = None  # since when nobody has listened for it
         is_json = spec.framing == "json"
         self._flows = [
-            _Flow(self._channel(is_reply), split, self.exchange, self._stop_framing, is_json)
+            FramedFlow(self._channel(is_reply), split, self.exchange, self._stop_framing, is_json)
             for is_reply, split in zip((False, True), FRAMINGS[spec.framing](spec), strict=True)
         ]
         self.request, self.reply = (flow.channel for flow in self._flows)
@@ -167,7 +189,7 @@ class Relay:
         if wire.is_backed_up:
             self.on_need(self)
 
-    def _end(self, flow: _Flow) -> None:
+    def _end(self, flow: FramedFlow) -> None:
         flow.end()
         self.on_need(self)
 
@@ -179,13 +201,7 @@ class Relay:
         return self.is_open and (is_ending or is_backed_up or not self._wires)
 
     def _stop_framing(self, reason: str) -> None:
-        self.exchange.recording.warn(
-            f'a connection to port "{self.called.channel}" does not fit `framing = '
-            f'"{self.called.spec.framing}"`, and was passed on as it came: {reason}'
-        )
-        for flow in self._flows:
-            flow.channel.reset = self.reset  # its pieces are no longer whole messages
-            flow.stop_framing()
+        stop_framing(self._flows, self.called.channel, self.called.spec, reason, self.reset)
 
     @property
     def complaint(self) -> str:
@@ -195,11 +211,7 @@ class Relay:
         """
         if not (self.is_open and any(flow.is_stuck for flow in self._flows)):
             return ""
-        return (
-            f'what was sent on port "{self.called.channel}" makes no whole message, and has not '
-            f'been passed on; is `framing = "{self.called.spec.framing}"` right? With "opaque", '
-            "`winnow check` suggests one"
-        )
+        return stuck_complaint(self.called.channel, self.called.spec)
 
     def tend(self) -> bool:
         """Moves this relayed connection on: dials the called process if that is still to do, or
@@ -275,13 +287,6 @@ class Relay:
         dead, survivor = self._wires if process == self.caller else reversed(self._wires)
         other = self.called.owner if process == self.caller else self.caller
         return HangUp(dead, survivor, other, until_s, on_guess)
-
-    def sever(self) -> None:
-        """Stops relaying, since the link has failed, and tells neither end."""
-        self._stop_relaying()
-
-    def reset_the_severed(self) -> None:
-        self._close_sockets(resetting=self.ends)
 
     def _stop_relaying(self) -> None:
         self.is_open = False

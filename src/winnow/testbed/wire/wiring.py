@@ -124,6 +124,14 @@ class ProcessWiring(ABC):
         """One of its ports that is held by a program which is no part of the run."""
         return None
 
+    def reset(self, line: Line) -> bool:
+        """Does a `channel-reset` for the connections that do not pass the proxy, if it has any."""
+        return False
+
+    @property
+    def has_links_without_a_session(self) -> bool:
+        return False
+
     def why_unfaithful(self) -> str:
         """Why the run can have no verdict, if the network did not do what the scenario said."""
         return ""

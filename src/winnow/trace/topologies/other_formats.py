@@ -3,6 +3,7 @@
 Their libraries take a while to load, so each is imported only when its format is read.
 """
 
+import logging
 import re
 import warnings
 from collections import Counter
@@ -12,7 +13,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from winnow.trace.flaws import FlawError, convert
+from winnow.trace.flaws import FlawError, convert, listing
 from winnow.trace.topologies.drawings import CableEnd, Drawing
 
 Cable = tuple[CableEnd, CableEnd]
@@ -176,6 +177,8 @@ class _LabTopology(Struct):
         labels = defaults.labels | of_kind.labels | group.labels | own.labels
         if re.fullmatch("[1-9][0-9]{0,19}", str(labels.get("dpid"))):
             labels["dpid"] = int(labels["dpid"])
+        if not re.fullmatch(r"[\w-]*", kind, re.ASCII):
+            raise FlawError((), f'the kind of {name}, "{kind}", is no kind of node (mend it)')
         return _LabNode(kind.lower(), labels=labels)
 
 
@@ -183,18 +186,30 @@ class _Lab(Struct):
     topology: _LabTopology
 
 
+_OF_NETLAB = (
+    "this is a topology for netlab (convert it with `netlab create --provider clab`, and give the "
+    "clab.yml that this writes)"
+)
+
+
+def _is_netlabs(document: object) -> bool:
+    return isinstance(document, dict) and "nodes" in document and "topology" not in document
+
+
 def _read_containerlab(text: str) -> Drawing:
-    """A node of the kind `linux` that has one cable is a host, unless its `role` is `switch`."""
     import yaml  # type: ignore[import-untyped]
 
     from winnow.trace.topologies.yaml_text import load_as_text
 
     try:
-        lab = convert(load_as_text(text), _Lab).topology
+        document = load_as_text(text)
+        lab = None if _is_netlabs(document) else convert(document, _Lab).topology
     except (yaml.YAMLError, ValueError, RecursionError) as error:
         raise _unreadable("YAML", error) from error
     except FlawError as flaw:
         raise FlawError((), f"this is no containerlab topology: {flaw}") from flaw
+    if lab is None:
+        raise FlawError((), _OF_NETLAB)
     nodes = {name: lab.settings_of(name) for name in lab.nodes}
     drawing = Drawing({name: dict(node.labels) for name, node in nodes.items()})
     for link in lab.links or ():
@@ -206,14 +221,35 @@ def _read_containerlab(text: str) -> Drawing:
             raise FlawError((), f"a link of {ends[0].node} has {len(ends)} endpoints (give it two)")
         if ends and not outside:
             drawing.join(*ends)
+    _guess_roles(drawing, {name: node.kind for name, node in nodes.items()})
+    return drawing
+
+
+def _guess_roles(drawing: Drawing, kinds: dict[str, str]) -> None:
+    """A lab does not say which nodes forward. One of the kind `linux` with a single cable is taken
+    for a host, and every guess is reported, unless the node's labels or its name decide it.
+    """
     cables = Counter(end.node for cable in drawing.cables for end in cable)
-    leaves = {it for it in nodes if nodes[it].kind == "linux" and cables[it] == 1}
-    leaves = {it for it in leaves if str(nodes[it].labels.get("role")).lower() != "switch"}
-    leaves = {it for it in leaves if "dpid" not in nodes[it].labels}
+    open_nodes = [
+        name
+        for name, labels in drawing.nodes.items()
+        if not (drawing.is_host(name) or "dpid" in labels)
+        and str(labels.get("role")).lower() != "switch"
+    ]
+    leaves = {name for name in open_nodes if kinds[name] == "linux" and cables[name] == 1}
     for cable in drawing.cables:
         if len(hosts := leaves & {end.node for end in cable}) == 1:
             drawing.nodes[hosts.pop()]["role"] = "host"
-    return drawing
+    # Any other kind is a network's operating system, unless it is misspelt.
+    guessed = [it for it in open_nodes if kinds[it] in ("linux", "") or cables[it] == 1]
+    for role, is_host in (("host", True), ("switch", False)):
+        if names := [name for name in guessed if drawing.is_host(name) == is_host]:
+            logging.getLogger(__name__).warning(
+                "Note: the lab gives no role to %s, so each is taken for a %s (to decide that, "
+                "give a node the label `role: host` or `role: switch`).",
+                listing(names),
+                role,
+            )
 
 
 def _lab_end(end: str | _LabEnd) -> CableEnd:

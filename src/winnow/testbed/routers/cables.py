@@ -1,0 +1,175 @@
+"""The links between the routers, and the hosts at their edge ports. Every frame passes here.
+
+A frame that leaves a port is one of three things:
+
+    a probe (see probes.py)         it is kept for whoever has sent it
+    ARP, or neighbour discovery     it crosses at once, or the host at that port answers it
+    anything else                   `on_frame` decides when it crosses
+
+A kernel repeats a question for a neighbour's address by a timer that runs in real time. So Winnow
+repeats it as soon as that neighbour changes, and lets it cross even a silent link.
+"""
+
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from socket import IPPROTO_ICMP, IPPROTO_ICMPV6
+from threading import RLock
+
+from winnow.fabric.frame import Frame, parse_frame
+from winnow.fabric.wiring import Place, Wiring
+from winnow.protocols.packets import Discovery, Packet, discovery_in, packet_at, packet_in
+from winnow.testbed.routers.tap import Tap
+from winnow.testbed.system.poller import Poller
+
+# A probe ends with its serial number and a mark. Both add up to zero, so no checksum changes.
+_MARK = b"Wnnw\x3a\x1a"
+PROBE_END = bytes(4) + _MARK
+PROBE_BYTES = 46 + len(PROBE_END)  # from its IP header on
+
+_MOST_QUESTIONS = 256  # that are kept for one port
+_ICMP_QUOTE_AT = 28
+_LOST_FRAMES = (
+    "Winnow has lost frames that the routers sent, since they came too fast or a router had "
+    "switched a port's offloads on"
+)
+
+
+class Cables:
+    on_frame: Callable[[Place, bytes, Packet | None], None]
+
+    def __init__(self, tap: Tap, wiring: Wiring, poller: Poller) -> None:
+        self._tap, self._wiring, self._poller = tap, wiring, poller
+        self.lock = RLock()  # the stand-in's thread reads too, while a check sends its probes
+        self._unsent: list[tuple[Place, bytes]] = []
+        # The questions that have left each port and have had no answer, by the address asked for.
+        self._questions: defaultdict[Place, dict[bytes, bytes]] = defaultdict(dict)
+        self._serial, self._awaited_end = 0, b""  # of the probe that a router has now
+        self._caught: list[tuple[int, bytes]] = []
+        self._have_asked_in_vain: set[int] = set()  # such a router keeps probes until the answer
+        self.complaint = ""
+        poller.watch(tap.fileno(), self.read)
+
+    def cross(self, exit_: Place, frame: bytes) -> None:
+        """Carries a frame that has left this port to the other end of its link, if that works."""
+        if exit_ not in self._wiring.silent_ends:
+            self._cross_anyway(exit_, frame)
+
+    def _cross_anyway(self, exit_: Place, frame: bytes) -> None:
+        if far_end := self.far_end(exit_):
+            self.hand_to(far_end, frame)
+
+    def far_end(self, place: Place) -> Place | None:
+        return self._wiring.far_ends[place[0]].get(place[1])
+
+    def hand_to(self, entry: Place, frame: bytes) -> None:
+        """The router gets the frame at the next `flush`, if that port has a carrier."""
+        self._unsent.append((entry, frame))
+        self._poller.unflushed[self] = None
+
+    @property
+    def has_unsent(self) -> bool:
+        return bool(self._unsent)
+
+    def flush(self) -> None:
+        with self.lock:
+            unsent, self._unsent = self._unsent, []
+            for entry, frame in unsent:
+                self._tap.send(entry, frame)
+
+    def read(self) -> None:
+        with self.lock:
+            self._take(self._tap.frames())
+
+    def _take(self, frames: Iterator[tuple[Place, bytes]]) -> None:
+        for place, frame in frames:
+            if frame.endswith(_MARK) and packet_at(frame, max(len(frame) - PROBE_BYTES, 0)):
+                self._catch(place, frame)
+            elif discovery := discovery_in(frame, packet := packet_in(frame)):
+                self._discover(place, frame, discovery)
+            elif self.far_end(place):
+                self.on_frame(place, frame, packet)
+
+    def _discover(self, place: Place, frame: bytes, discovery: Discovery) -> None:
+        if far_end := self.far_end(place):
+            if not discovery.is_question:
+                self._questions[far_end].pop(discovery.address, None)
+            elif len(self._questions[place]) < _MOST_QUESTIONS:
+                self._questions[place][discovery.address] = frame
+            self.hand_to(far_end, frame)
+        elif answer := self._answer_of_the_host(place, frame):
+            self.hand_to(place, answer.original)
+        elif discovery.is_question:
+            self._have_asked_in_vain.add(place[0])
+
+    def _answer_of_the_host(self, place: Place, question: bytes) -> Frame | None:
+        host = self._wiring.host_at.get(place)
+        if host is None:
+            return None
+        return self._wiring.answer_of(host, parse_frame(question).in_vlan(host.vlan))
+
+    def announce(self, place: Place) -> None:
+        """Has the host at this port, if there is one, send a gratuitous ARP."""
+        if host := self._wiring.host_at.get(place):
+            self.hand_to(place, self._wiring.announcement_of(host.name).original)
+
+    def ask_again(self, switch: int) -> None:
+        """Repeats the questions that this router has not answered."""
+        for far_end in filter(None, self._wiring.far_ends[switch].values()):
+            for question in self._questions[far_end].values():
+                self._cross_anyway(far_end, question)
+
+    def forget_questions(self, place: Place) -> None:
+        self._questions.pop(place, None)
+
+    def try_out(self, entry: Place, probe: bytes) -> list[tuple[int, bytes]]:
+        """Gives a router a probe, and returns the copies that it sends on, each with its port."""
+        with self.lock:
+            self._serial = self._serial % 0xFFFE + 1
+            self._awaited_end = struct.pack("!HH", self._serial, 0xFFFF - self._serial) + _MARK
+            self._caught = []
+            self._tap.send(entry, probe[: -len(PROBE_END)] + self._awaited_end)
+            self._take(self._tap.frames())
+            if not self._caught or self._unsent:
+                self._await_the_kernels()
+            if not self._caught and any(
+                asked for at, asked in self._questions.items() if at[0] == entry[0]
+            ):
+                self._have_asked_in_vain.add(entry[0])
+            self._awaited_end = b""
+            return self._caught
+
+    def _await_the_kernels(self) -> None:
+        """The router may first have to ask for its neighbour, and to get the answer."""
+        for _ in range(3):
+            self.flush()
+            self._take(self._tap.frames_under_way())
+            if not self._unsent:
+                return
+
+    def _catch(self, place: Place, frame: bytes) -> None:
+        if _only_quotes_a_probe(frame):
+            return
+        if self._awaited_end and frame.endswith(self._awaited_end):
+            self._caught.append((place[1], frame[: -len(PROBE_END)] + PROBE_END))
+        elif place[0] not in self._have_asked_in_vain:
+            self.complaint = self.complaint or (
+                f"router {place[0]} sent a host's packet on after Winnow had taken it for lost "
+                "(Winnow follows only what a kernel forwards at once, and unencrypted)"
+            )
+
+    @property
+    def why_unfaithful(self) -> str:
+        return _LOST_FRAMES if self._tap.has_lost_frames else ""
+
+    def close(self) -> None:
+        self._poller.forget(self._tap.fileno())
+
+
+def _only_quotes_a_probe(frame: bytes) -> bool:
+    """Whether it is an ICMP error, which may itself be in a tunnel."""
+    quoting = packet_at(frame, max(len(frame) - PROBE_BYTES - _ICMP_QUOTE_AT, 0))
+    return any(
+        it and it.protocol in (IPPROTO_ICMP, IPPROTO_ICMPV6) and len(it.payload) > PROBE_BYTES
+        for it in (packet_in(frame), quoting)
+    )

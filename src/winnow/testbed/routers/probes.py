@@ -1,0 +1,105 @@
+"""Finds out what a router does with a host's packet, by giving that packet to its kernel.
+
+Such a *probe* goes one hop at a time. What comes out, in a tunnel if the router has put it into
+one, is the probe for the next router:
+
+    h1's packet into port 9 of router 1     it comes out of port 2, in VXLAN
+    that, into port 1 of router 2           it comes out of port 4
+
+A kernel picks one of several next hops by a hash of the flow. So the probe is sent from other
+source ports, until it has gone in as many ways as the router's routes have next hops.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
+
+from winnow.fabric.frame import Frame
+from winnow.fabric.routing import Copies, addressee_of
+from winnow.fabric.wiring import Place, Wiring
+from winnow.protocols.packets import Packet, packet_at, packet_in
+from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
+from winnow.testbed.routers.kernel import RouterKernel
+
+_FIRST_SOURCE_PORT = 49152
+# So a next hop is missed once in nine million times.
+_FLOWS_FOR_A_NEXT_HOP, _MOST_FLOWS = 16, 16_000
+_HOSTS_FRAME_BYTES = 60
+
+
+class Probes:
+    def __init__(self, cables: Cables, kernels: Mapping[int, RouterKernel], wiring: Wiring) -> None:
+        self._cables, self._kernels, self._wiring = cables, kernels, wiring
+
+    def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
+        """The different things that this router does with the flows of a frame. It is a host's own,
+        or one that an earlier call has returned.
+        """
+        kernel, probe = self._kernels[switch], frame.original
+        if len(probe) == _HOSTS_FRAME_BYTES:
+            probe = self._from_a_host((switch, in_port), probe)
+        addresses = {_outermost(probe).dest}
+        ways: dict[tuple[tuple[int, bytes], ...], None] = {}
+        for flow in range(_MOST_FLOWS):
+            caught = self._cables.try_out((switch, in_port), _as_flow(probe, flow))
+            copies = tuple(sorted((port, _as_new(copy)) for port, copy in caught))
+            if copies not in ways:
+                ways[copies] = None
+                addresses.update(_outermost(copy).dest for _, copy in copies)
+                hops, rarest_in = kernel.spread(addresses)
+            if len(ways) >= hops or flow >= _FLOWS_FOR_A_NEXT_HOP * rarest_in:
+                break
+        return [
+            tuple(
+                (port, Frame(frame.headers, frame.inner_tags, copy))
+                for port, copy in copies
+                if not self._is_refused((switch, port), copy, frame)
+            )
+            for copies in ways
+        ]
+
+    def _from_a_host(self, place: Place, frame: bytes) -> bytes:
+        """A host hands its packets to its router, unless that bridges them to its own subnet."""
+        packet, kernel = _outermost(frame), self._kernels[place[0]]
+        is_on_link = any(_mac_of(it.mac) == frame[:6] for it in self._wiring.hosts.values())
+        mac = frame[:6] if is_on_link and kernel.bridges(place[1]) else kernel.gateway(place[1])
+        packet = packet._replace(head=mac + packet.head[6:])
+        return packet.as_new().frame_with(packet.payload + PROBE_END)
+
+    def _is_refused(self, place: Place, copy: bytes, frame: Frame) -> bool:
+        """Whether the copy has come to its addressee in a form which that would not take."""
+        host = self._wiring.host_at.get(place)
+        if not (host and host.ip == addressee_of(frame)):
+            return False
+        packet = _outermost(copy)
+        is_bare = len(packet.header + packet.payload) == PROBE_BYTES
+        return not (is_bare and copy[:6] == _mac_of(host.mac) and packet.dest == inet_aton(host.ip))
+
+
+def _mac_of(written: str) -> bytes:
+    return bytes.fromhex(written.replace(":", ""))
+
+
+def _outermost(probe: bytes) -> Packet:
+    packet = packet_in(probe) or packet_at(probe, len(probe) - PROBE_BYTES)
+    assert packet
+    return packet
+
+
+def _from_port(packet: Packet, port: int) -> bytes:
+    has_ports = packet.protocol in (IPPROTO_TCP, IPPROTO_UDP)
+    return packet.frame_with(port.to_bytes(2) + packet.payload[2:] if has_ports else packet.payload)
+
+
+def _as_flow(probe: bytes, flow: int) -> bytes:
+    return _from_port(_outermost(probe), _FIRST_SOURCE_PORT + flow) if flow else probe
+
+
+@lru_cache(maxsize=4096)
+def _as_new(copy: bytes) -> bytes:
+    """Undoes what differs between flows and from hop to hop, so that a loop repeats the frame."""
+    inner = packet_at(copy, len(copy) - PROBE_BYTES)
+    assert inner
+    copy = _from_port(inner.as_new(), _FIRST_SOURCE_PORT)
+    outer = _outermost(copy)
+    return copy if outer.head == inner.head else _from_port(outer.as_new(), _FIRST_SOURCE_PORT)
