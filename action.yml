@@ -22,6 +22,11 @@ inputs:
   farm-token:
     description: A token of the farm. One that may only read will do.
     default: ""
+  farm-ca-file:
+    description: >-
+      A file with the farm's certificate authority, such as a copy of its authority.pem in the
+      repository. Without it, WINNOW_CA_FILE or the system's authorities are used.
+    default: ""
   build-command:
     description: >-
       A shell command that builds and installs the controller in a clone, to judge earlier commits,
@@ -50,6 +55,7 @@ runs:
         FIXED_BUGS: ${{ inputs.fixed-bugs }}
         WINNOW_URL: ${{ inputs.farm-url }}
         WINNOW_TOKEN: ${{ inputs.farm-token }}
+        FARM_CA_FILE: ${{ inputs.farm-ca-file }}
         BUILD_COMMAND: ${{ inputs.build-command }}
         BASE: ${{ inputs.base }}
     - name: Keep what was found

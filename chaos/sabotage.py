@@ -321,8 +321,8 @@ SABOTAGES = {
         (
             Edit(
                 "farm/frontend/api/common.py",
-                "not tokens.was_read_within(oldest_s if holder else math.inf)",
-                "holder is not None and to_change",
+                "look_up() is None or not self.tokens.was_read_within(FRESH_S)",
+                "look_up() is None or to_change",
             ),
         ),
     ),

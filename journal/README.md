@@ -172,6 +172,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Scheduling by machine](scheduling-by-machine.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
+- [A token works only while the present ledger confirms it](only-the-present-ledger-confirms.md)
+- [A burst is not an outage](a-burst-is-not-an-outage.md)
 - [Less code in the farm](less-code-in-the-farm.md)
 - [Sharing workers by night](sharing-workers-by-night.md)
 - [One order for every queue](one-order-for-every-queue.md)

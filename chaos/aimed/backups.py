@@ -110,7 +110,7 @@ def restore_under_load(lab: Lab, recorder: Recorder, seed: int) -> None:
             store.disk.wipe()
             store.start()
         lab.operate("stores", "--wait", "60")
-        done = lab.operate("restore", str(_folder_of(lab)), "--replace")
+        done = lab.operate("restore", str(_folder_of(lab)), "--replace", "--keep-secrets")
         load.await_acknowledgement()
     finally:
         load.stop()

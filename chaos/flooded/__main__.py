@@ -168,7 +168,7 @@ class Trial:
             store.disk.wipe()
             store.start()
         lab.operate("stores", "--wait", "60")
-        if (done := lab.operate("restore", str(backup), "--replace")).returncode:
+        if (done := lab.operate("restore", str(backup), "--replace", "--keep-secrets")).returncode:
             yield f"S12: the restore failed: {done.stdout}{done.stderr}"
         yield from self._await_health()
         yield from self._compare_views("after a restore")

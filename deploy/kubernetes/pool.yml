@@ -8,12 +8,12 @@
 #     POOL=$POOL envsubst < pool.yml | kubectl apply -f -
 #   done
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: winnow-workers-$POOL
 spec:
-  strategy:
-    rollingUpdate: {maxSurge: 0, maxUnavailable: 25%}
+  serviceName: winnow-workers
+  podManagementPolicy: Parallel
   selector:
     matchLabels: {app: winnow-workers, pool: "$POOL"}
   template:
@@ -31,6 +31,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       hostUsers: false
+      securityContext: {fsGroup: 1000}  # so that the image's user may write to the volume
       # A pod stays this long only if it holds a failing trace while the farm is out of reach.
       terminationGracePeriodSeconds: 630
       containers:
@@ -58,7 +59,13 @@ spec:
             - {name: work, mountPath: /var/lib/winnow}
       volumes:
         - {name: farm, configMap: {name: winnow}}
-        - {name: work, emptyDir: {}}
+  # The volume outlasts its pod, so the next pod of that name hands in any failing trace that is left.
+  volumeClaimTemplates:
+    - metadata: {name: work}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 50Gi}
 ---
 # An adapter, such as prometheus-adapter, must serve max(winnow_wanted_workers) under this name.
 apiVersion: autoscaling/v2
@@ -66,7 +73,7 @@ kind: HorizontalPodAutoscaler
 metadata:
   name: winnow-workers-$POOL
 spec:
-  scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: winnow-workers-$POOL}
+  scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: winnow-workers-$POOL}
   minReplicas: 1
   maxReplicas: 20  # a night takes all that it can get
   metrics:

@@ -31,3 +31,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{ labels: '{alertname="WinnowRefusesWork"}', value: 1 }]
+
+  - name: of two certificates, one expires in 29 days and the other in 31
+    interval: 1m
+    input_series:
+      - { series: 'winnow_accepting{instance="c1"}', values: '1x30' }
+      - { series: 'winnow_certificate_expiry_seconds{instance="c1", node="store1"}', values: '2505600x30' }
+      - { series: 'winnow_certificate_expiry_seconds{instance="c1", node="store2"}', values: '2678400x30' }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="WinnowCertificateExpires", node="store1"}', value: 1 }]

@@ -34,11 +34,18 @@ groups:
           summary: "{{ $labels.store }} will be full within 12 hours. Set a retention, or add a store."
 
       - alert: WinnowCoordinatorDown
-        expr: up{job="winnow"} == 0 or winnow_accepting == 0
+        expr: up{job="winnow"} == 0 or on (instance) min by (instance) (winnow_accepting) == 0
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "The coordinator at {{ $labels.instance }} is down, or cut off from the stores."
+
+      - alert: WinnowCertificateExpires
+        expr: max by (node) (winnow_certificate_expiry_seconds) - time() < 30 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires within 30 days. Renew it, and restart that node."
 
       - alert: WinnowWorkersMissing
         expr: count by (host) (max by (host, worker) (winnow_worker_present) == 0)

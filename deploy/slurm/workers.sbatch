@@ -7,6 +7,9 @@
 #
 # Each node has its pool's token on its own disk. A certificate takes three pools, so give each
 # third of the nodes another token. On a shared disk, one node could read all three.
+#
+# A worker that holds a failing trace in an outage needs ten minutes after its signal. If jobs can
+# be preempted, give their partition a GraceTime of 630 too.
 #SBATCH --job-name=winnow
 #SBATCH --nodes=1
 #SBATCH --ntasks=1
@@ -14,7 +17,7 @@
 #SBATCH --mem-per-cpu=2G
 #SBATCH --time=08:00:00
 #SBATCH --requeue
-#SBATCH --signal=TERM@60
+#SBATCH --signal=TERM@630
 set -euo pipefail
 
 WINNOW_JOIN_TOKEN=$(cat "${WINNOW_TOKEN_FILE:-/etc/winnow/pool.token}")

@@ -10,6 +10,6 @@
 
 **Cost.** Such a restore must be repeated. Stores whose ledgers were overwritten as they ran take some seconds to say so. That stopped three restores of four, so a restore now waits for them.
 
-**Still open.** If every copy is lost, the later revocations are lost like all other writes since the backup. No fix is possible, since no other disk has them. To void all tokens and keys at each restore would lock the operator out too.
+**If every copy is lost,** the later revocations are lost too. A restore now [trusts no credential of a backup](../only-the-present-ledger-confirms.md).
 
-**Test.** The second case of `test_a_token_that_was_revoked_after_the_backup_stays_revoked`. The third is expected to fail. Also `test_a_restore_does_not_make_do_with_the_revocations_of_a_store_that_lags`.
+**Test.** The last two cases of `test_a_token_that_was_revoked_after_the_backup_stays_revoked`. Also `test_a_restore_does_not_make_do_with_the_revocations_of_a_store_that_lags`.

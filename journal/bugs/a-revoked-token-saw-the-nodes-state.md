@@ -8,6 +8,6 @@
 
 **Tried, and undone.** An old list served only while so many voters answered that they were out of service that the rest could make no quorum. That is kept as `bench/alternatives/no-state-when-cut-off.patch`. An independent attempt to break it found that the pages, the metrics and `winnow workers` then gave 503 with four stores gone, and that four tests had become less strict. The released documents promise that a coordinator which is cut off still shows the nodes' state. The token also still saw that state if the quorum was lost just after its revocation.
 
-**Why it stays.** A coordinator that reaches no store cannot tell a revoked token from a good one, so it must show the state to both or to neither. Operators need it in every such outage, and it includes no trace.
+**Fix.** A coordinator that reaches no store cannot tell a revoked token from a good one, so it shows the state to neither, and [operators see the outage without a token](../only-the-present-ledger-confirms.md).
 
-**Test.** `test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state`, which is expected to fail.
+**Test.** `test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state`.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from bench.corpus import kestrel, trigger
 from bench.farm.rig import Rig, local_farm, wait_until
-from winnow.farm.client import Client
+from winnow.farm.client import Client, RefusedError
 from winnow.farm.intake.shapes import CampaignRequest
 from winnow.minimize.certificate import verify
 from winnow.testbed.recorder import record
@@ -137,7 +138,13 @@ def test_a_campaign_is_refused_without_a_quorum_and_never_appears(rig: Rig) -> N
         for store in stores:
             store.signal(signal.SIGCONT)
     assert (refusal["outcome"], "quorum" in refusal["error"]) == ("refused", True)
-    wait_until(lambda: rig.client.farm().refusal is None, 60)
+
+    def accepts_work() -> bool:
+        with suppress(RefusedError):  # as every request is, while no quorum confirms its token
+            return rig.client.farm().refusal is None
+        return False
+
+    wait_until(accepts_work, 60)
     (job,) = _winnow(rig, *command)["jobs"]
     assert _winnow(rig, "status", job, "--wait")["state"] == "done"
     listed = _winnow(rig, "status")["jobs"]

@@ -38,6 +38,10 @@ from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Bundle, Target
 
 PATIENCE_S = 60.0
+# A farm that says that it is busy is working through a burst, so it gets this many times as long.
+TIMES_AS_PATIENT_IF_BUSY = 10
+LONGEST_PAUSE_S = 2.0
+LONGEST_PAUSE_IF_BUSY_S = 8.0
 CHOOSE_WITHIN_S = 3.6
 # The coordinator that is asked first has this long before the others are asked too.
 HEAD_START_S = 0.15
@@ -333,14 +337,19 @@ class Client:
     def _request(self, call: _Call) -> bytes:
         """Sends a request, and repeats it after growing pauses until it is answered or time is
         up."""
-        give_up_s = time.monotonic() + self._patience_s
-        may_have_landed = False
+        began_s = time.monotonic()
+        give_up_s = began_s + self._patience_s
+        last_chance_s = began_s + TIMES_AS_PATIENT_IF_BUSY * self._patience_s
+        may_have_landed = was_busy = False
         pause_s = 0.1
         while True:
             try:
                 return self._try(call)
             except _TryAgainError as error:
                 may_have_landed |= error.may_have_landed and call.method == "POST"
+                if isinstance(error, _BusyError):
+                    was_busy = True
+                    give_up_s = min(time.monotonic() + self._patience_s, last_chance_s)
                 if time.monotonic() > give_up_s:
                     raise (UnknownError if may_have_landed else RefusedError)(str(error)) from None
             except RefusedError as error:
@@ -348,7 +357,7 @@ class Client:
                     raise UnknownError(f"an answer was lost, and since then: {error}") from None
                 raise
             time.sleep(random.uniform(0, pause_s))
-            pause_s = min(2 * pause_s, 2.0)
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_IF_BUSY_S if was_busy else LONGEST_PAUSE_S)
 
     def _try(self, call: _Call) -> bytes:
         was_chosen = self._chosen
@@ -419,14 +428,17 @@ class Client:
             has_hung_up = isinstance(error, httpx.RemoteProtocolError | httpx.ReadError)
             if has_hung_up and httpx.URL(url).scheme == "http":
                 text = f"{text.rstrip('.')}, so if it has TLS, write https://"
-            raise _TryAgainError(text, was_sent) from error
+            kind = _SilenceError if isinstance(error, httpx.ReadTimeout) else _TryAgainError
+            raise kind(text, was_sent) from error
         if response.is_success:
             return response.content
         try:
             problem = msgspec.json.decode(response.content, type=shapes.Problem)
         except (msgspec.DecodeError, UnicodeError):
             raise _TryAgainError(f"{url} answered with {response.status_code}", True) from None
-        if problem.code in ("busy", "recovering", "unknown"):
+        if problem.code == "busy":
+            raise _BusyError(problem.error)
+        if problem.code in ("recovering", "unknown"):
             raise _NotYetError(problem.error, problem.code == "unknown")
         if problem.code in ("no-token", "not-allowed"):
             raise TokenError(problem.error)
@@ -437,6 +449,14 @@ class Client:
 
 class _NotYetError(_TryAgainError):
     """A coordinator answered that it is busy or recovering, so it is worth waiting for."""
+
+
+class _BusyError(_NotYetError):
+    """A coordinator answered that more is arriving than it can take."""
+
+
+class _SilenceError(_TryAgainError):
+    """A coordinator took the connection and gave no answer in time. It may only be overloaded."""
 
 
 @contextmanager
@@ -471,7 +491,9 @@ def _most_telling(errors: list[Exception]) -> Exception:
     for error in errors:
         if not isinstance(error, _TryAgainError):
             return error
-    return RefusedError(f"no coordinator can be reached ({'; '.join(map(str, errors))})")
+    text = f"no coordinator can be reached ({'; '.join(map(str, errors))})"
+    may_be_busy = any(isinstance(error, _SilenceError) for error in errors)
+    return _TryAgainError(text) if may_be_busy else RefusedError(text)
 
 
 def _check_url(url: str) -> None:

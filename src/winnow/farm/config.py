@@ -135,7 +135,7 @@ class StoreConfig(Struct, forbid_unknown_fields=True):
     # because it needs setting up, and blobs are then only as safe as the bucket. Set it if you have
     # a durable one. See journal/blobs-without-consensus.md.
     bucket: BucketConfig | None = None
-    rotation: str = ""  # the same as the coordinators', for a backup that is made with this file
+    rotation: str = ""  # unused. The files of 984b4db8 have it
 
 
 class CoordinatorAddress(Section, frozen=True):
@@ -232,7 +232,6 @@ class AnyConfig(Struct, frozen=True):
     """
 
     access: Access
-    rotation: str = ""
 
 
 Config = TypeVar("Config", bound=Struct)

@@ -28,7 +28,7 @@ from winnow.farm.config import Access, StoreAddress, Token
 from winnow.farm.intake.desk import Frontend
 from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.model.jobs import Receipt
-from winnow.farm.operate import backup, revocations
+from winnow.farm.operate import backup, credentials
 from winnow.farm.operate.backup import back_up, restore
 from winnow.farm.operate.lost_blobs import find_lost_blobs
 from winnow.farm.records import roster
@@ -139,7 +139,7 @@ async def test_a_backup_of_an_empty_farm_does_not_destroy_the_backup_that_was_to
 
     assert "writes that this farm lacks" in await winnow(rig, "backup", saved, status=2)
     assert (saved / "ledger.sqlite").read_bytes() == before
-    await winnow(rig, "restore", saved)
+    await winnow(rig, "restore", saved, "--keep-secrets")
     await winnow(rig, "backup", saved)
 
 
@@ -200,7 +200,7 @@ async def test_a_restore_names_the_traces_that_its_backup_lacks(rig: Rig, tmp_pa
         (saved / "blobs" / trace[:2] / trace).unlink()
     await lose_every_disk(rig)
 
-    said = await winnow(rig, "restore", saved, status=3)
+    said = await winnow(rig, "restore", saved, "--keep-secrets", status=3)
     assert all(trace in said for trace in missing)
     assert kept not in said
 
@@ -344,7 +344,7 @@ async def test_a_restore_does_not_bring_back_what_the_retention_had_deleted(
     await back_up(access, saved)
     await lose_every_disk(rig)
 
-    assert not (await restore(access, saved, may_replace=False)).missing
+    assert not (await restore(access, saved, may_replace=False, keeps_secrets=True)).missing
     assert holders(rig, needed) and not holders(rig, old)
     assert (saved / "blobs" / old[:2] / old).exists()
 
@@ -489,7 +489,7 @@ async def test_a_restored_trace_is_out_of_reach_of_a_tombstone_on_a_disk_that_re
     trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
     await back_up(access, saved)
     await lose_every_disk(rig)
-    await restore(access, saved, may_replace=False)
+    await restore(access, saved, may_replace=False, keeps_secrets=True)
     async with rig.client() as storage:
         await patiently(lambda: storage.blobs.delete(trace, 0))
         assert await patiently(lambda: storage.blobs.get(trace)) == a_trace(0)
@@ -507,12 +507,12 @@ async def test_no_old_tombstone_reaches_a_trace_on_a_farm_that_is_restored_twice
     trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
     await back_up(access, tmp_path / "first")
     await lose_every_disk(rig)
-    await restore(access, tmp_path / "first", may_replace=False)
+    await restore(access, tmp_path / "first", may_replace=False, keeps_secrets=True)
     await back_up(access, tmp_path / "later")
     deleted = await expire(rig, trace)
     await until(lambda: not holders(rig, trace))
     await lose_every_disk(rig)
-    await restore(access, tmp_path / second, may_replace=False)
+    await restore(access, tmp_path / second, may_replace=False, keeps_secrets=True)
     assert await read_after_deletions(rig, trace, deleted) == a_trace(0)
 
 
@@ -525,7 +525,7 @@ async def test_no_old_tombstone_reaches_a_trace_that_is_submitted_again_after_a_
     trace = (await submit(rig, a_trace(0), "key", minimize=False)).trace
     deleted = await expire(rig, trace)
     await lose_every_disk(rig)
-    await restore(access, saved, may_replace=False)
+    await restore(access, saved, may_replace=False, keeps_secrets=True)
     await submit(rig, a_trace(0), "key", minimize=False)
     assert await read_after_deletions(rig, trace, deleted) == a_trace(0)
     await expire(rig, trace)
@@ -715,19 +715,7 @@ async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
     assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]
 
 
-@pytest.mark.parametrize(
-    "trouble",
-    [
-        "none",
-        "no room for the farm's ledger",
-        pytest.param(
-            "every disk is lost",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="nothing holds the revocation"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("trouble", ["none", "no room for the farm's ledger", "every disk is lost"])
 async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
     rig: Rig, tmp_path: Path, trouble: str
 ) -> None:
@@ -739,10 +727,18 @@ async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
         await patiently(partial(book.revoke, "stolen", "admin"))
     if trouble == "every disk is lost":
         await lose_every_disk(rig)
+        async with rig.client("anew") as storage:  # as coordinators write to a new ledger
+            await patiently(partial(storage.ledger.append, "roster", [b"{}"], EMPTY, "anew"))
+        with pytest.raises(BadInputError, match="--rotate-secrets"):
+            await restore(config.store.access, saved, may_replace=True)
+        await rig.kill(*STORES)
+        config.renew_secrets()
+        config.save(rig.farm.config_folder)
+        await rig.up()
     elif trouble != "none":
         is_full = sqlite3.OperationalError("database or disk is full")
         with (
-            patch.object(revocations, "send", side_effect=is_full),
+            patch.object(credentials, "send", side_effect=is_full),
             pytest.raises(BadInputError, match="disk is full"),
         ):
             await restore(config.store.access, saved, may_replace=True)
@@ -751,6 +747,7 @@ async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
         book = TokenBook(storage.ledger, config.coordinator.tokens)
         await patiently(book.refresh)
     assert book.by_secret("its secret") is None
+    assert book.by_secret(config.token("admin")) is not None
 
 
 async def test_an_operator_who_took_over_after_the_backup_is_not_locked_out_by_a_restore(

@@ -130,6 +130,13 @@ def configure(
             help="Give the farm in DIR new passwords, keys, tokens and certificates.",
         ),
     ] = False,
+    renew_certificates: Annotated[
+        bool,
+        typer.Option(
+            "--renew-certificates",
+            help="Renew the farm's own certificates. Tokens and keys stay, and it need not stop.",
+        ),
+    ] = False,
     certificate: Annotated[
         Path | None,
         typer.Option(
@@ -157,8 +164,9 @@ def configure(
     from winnow.farm.storage.access.members import Members
 
     changes_stores = add_stores is not None or replace_store or erased or six_voters
-    is_new = not (changes_stores or rotate_secrets or (out / files.STORE_FILE).exists())
-    needs_restart = rotate_secrets or certificate or authority or trust_one_machine
+    renews = rotate_secrets or renew_certificates
+    is_new = not (changes_stores or renews or (out / files.STORE_FILE).exists())
+    needs_restart = renews or certificate or authority or trust_one_machine
     zone_of = {} if zones is None else _zones(zones)
     if (store_certificate is None) != (authority is None):
         raise BadInputError("--store-certificate and --authority go together")
@@ -203,6 +211,8 @@ def configure(
     farm.set_zones(zone_of)
     if rotate_secrets:
         farm.renew_secrets()
+    if renew_certificates:
+        farm.renew_certificates()
     old_authority = farm.store.access.authority
     if tls is None:
         tls = not (has_chosen_on_tls or farm.is_all_on_loopback)
@@ -225,7 +235,7 @@ def configure(
         )
     farm.add_machines(_hosts(workers) if workers else ())
     farm.coordinator.trust_one_machine |= trust_one_machine
-    farm.check_certificates()
+    warnings = farm.check_certificates()
     try:
         farm.save(out)
     except OSError as error:
@@ -252,12 +262,12 @@ def configure(
     steps.append(f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from coordinator.json.")
     if farm.vouches_for_its_coordinators:
         steps.append(f"They also need a copy of {out / files.AUTHORITY_FILE} as WINNOW_CA_FILE.")
-    result = {
+    result: dict[str, object] = {
         "url": url,
         "tokens": {token.name: token.secret for token in farm.coordinator.tokens},
         "nodes": [{"name": name, "role": role, "host": host} for role, name, host in nodes],
     }
-    finish("\n".join(steps), result)
+    finish("\n".join([*steps, *warnings]), result | {"warnings": warnings})
 
 
 def _to_start(role: str, name: str, host: str) -> str:

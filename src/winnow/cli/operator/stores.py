@@ -89,7 +89,7 @@ def stores(
     lost = _run(find_lost_blobs(access, give_up)) if is_each_whole else []
     whole = is_each_whole and (give_up or not lost)
     risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
-    advice = _advice(access, voter_count, folder)
+    advice = [*_advice(access, voter_count, folder), *_about_certificates(access)]
     result = {
         "whole": whole,
         "stores": [
@@ -130,6 +130,17 @@ def stores(
     finish("\n".join(lines), result, status)
 
 
+def _about_certificates(access: Access) -> list[str]:
+    from winnow.farm.runtime import expiry
+
+    if access.authority is None:
+        return []
+    expiries = _run(expiry.expiries_at({it.name: (it.host, it.blob_port) for it in access.stores}))
+    expiries["the stores' authority"] = expiry.expiry_of(access.authority, of_any=True)
+    warnings = (expiry.warning_about(*each) for each in sorted(expiries.items()))
+    return [f"{warning} ({expiry.ADVICE})." for warning in warnings if warning]
+
+
 def _committed_voters(access: Access, reports: "dict[str, Report]") -> int:
     epochs = [report.head.epoch for report in reports.values() if report.head is not None]
     latest = max((epoch for epoch in epochs if epoch.number), default=None)
@@ -166,25 +177,20 @@ def _advice(access: Access, voter_count: int, folder: Path | None) -> list[str]:
 
 
 def _access(folder: Path | None, config: Path | None) -> Access:
-    return _config(folder, config).access
-
-
-def _config(folder: Path | None, config: Path | None) -> AnyConfig:
     from winnow.farm.operate.local import LocalFarm
 
     if folder is not None and config is None:
         farm = LocalFarm(folder)
         farm.require_no_running_twin()
-        coordinator = farm.config().coordinator
-        return AnyConfig(coordinator.access, coordinator.rotation)
+        return farm.config().coordinator.access
     if config is None or folder is not None:
         raise BadInputError("say which farm, with either --dir or --config")
-    loaded = load_config(config, AnyConfig)
-    if not loaded.access.ledger_secret:
+    access = load_config(config, AnyConfig).access
+    if not access.ledger_secret:
         raise BadInputError(
             f"{config}: this is a worker's file; use store.json or coordinator.json"
         )
-    return loaded
+    return access
 
 
 def _run(work: Coroutine[Any, Any, Result]) -> Result:
@@ -249,8 +255,7 @@ def backup(
     """
     from winnow.farm.operate.backup import back_up
 
-    farm = _config(folder, config)
-    _tell_of("Backed up", _run(back_up(farm.access, dest, farm.rotation)))
+    _tell_of("Backed up", _run(back_up(_access(folder, config), dest)))
 
 
 @app.command(epilog=example("winnow restore /mnt/backup --config coordinator.json"))
@@ -265,11 +270,19 @@ def restore(
         bool,
         typer.Option("--replace", help="Even if the farm has jobs of its own. They are lost."),
     ] = False,
+    # This spares a farm that has lost its ledger new secrets, and a restart; that gain was not
+    # measured. It is off because whatever was revoked after the backup works again. Turn it on only
+    # if nothing was. See journal/only-the-present-ledger-confirms.md.
+    keep_secrets: Annotated[
+        bool,
+        typer.Option("--keep-secrets", help="Declare that nothing was revoked after the backup."),
+    ] = False,
 ) -> None:
     """Take a running farm, new or old, back to a backup. Its unfinished jobs then go on."""
     from winnow.farm.operate import backup
 
-    _tell_of("Restored", _run(backup.restore(_access(folder, config), source, replace)))
+    transfer = _run(backup.restore(_access(folder, config), source, replace, keep_secrets))
+    _tell_of("Restored", transfer)
 
 
 def _tell_of(done: str, transfer: "Transfer") -> NoReturn:

@@ -21,7 +21,7 @@ from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
-from winnow.farm.runtime import service
+from winnow.farm.runtime import expiry, service
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
@@ -37,6 +37,7 @@ DAY_S = 86400
 LEAST_RETENTION_S = 3600
 SWEEP_EVERY_S = 600
 ARCHIVE_EVERY_S = 20
+ASK_FOR_CERTIFICATES_EVERY_S = 60
 # Python's garbage collector runs after this many new objects. At its default of 700, it would go
 # through the objects of each replay several times before they are dropped anyway.
 COLLECT_EVERY = 20_000
@@ -101,12 +102,13 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         duties = [
             coordinator.serve(),
             storage.keep_trying_the_blobs(),
-            app.state.context.tokens.keep_fresh(),
+            app.state.context.keep_watch(),
             coordinator.roster.keep(storage.bus, app.state.context.tokens),
             _Server(settings).serve([listener]),
             _start_afresh_if_replaced(storage.ledger),
             _stop_if_outdated(storage.ledger),
             _keep_archiving(coordinator),
+            _keep_dating_certificates(config, name, app.state.context.certificate_expiries),
         ]
         if config.webhook is not None:
             duties.append(keep_announcing(coordinator, config.webhook, config.url_of(name)))
@@ -148,6 +150,21 @@ def _write_identity(identity: Identity, folder: Path) -> Path:
     path.touch(mode=0o600)
     path.write_text(f"{identity.key}\n{identity.certificate}")
     return path
+
+
+async def _keep_dating_certificates(
+    config: CoordinatorConfig, name: str, expiries: dict[str, float]
+) -> None:
+    """Keeps `expiries` filled with when this coordinator's and the stores' certificates expire."""
+    if config.identity is not None:
+        expiries[name] = expiry.expiry_of(config.identity.certificate)
+    servers = {}
+    if (authority := config.access.authority) is not None:
+        expiries["authority"] = expiry.expiry_of(authority, of_any=True)
+        servers = {store.name: (store.host, store.blob_port) for store in config.access.stores}
+    while True:
+        expiries |= await expiry.expiries_at(servers)
+        await asyncio.sleep(ASK_FOR_CERTIFICATES_EVERY_S)
 
 
 async def _keep_archiving(coordinator: Coordinator) -> None:

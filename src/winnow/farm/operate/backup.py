@@ -3,6 +3,7 @@
 A backup is a folder:
 
     ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
+    secrets.sha256  a hash by which a restore knows a farm that still has the same secrets
     blobs/ab/ab...  every trace, log and build, each under its hash
 
 The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved
@@ -32,10 +33,9 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.config import Access
-from winnow.farm.operate import revocations
+from winnow.farm.operate import credentials
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive, blobs_in_log
 from winnow.farm.records import roster
-from winnow.farm.records.tokens import TokenBook
 from winnow.farm.runtime.service import sync_folder
 from winnow.farm.storage.access import restores
 from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply, as_in_use
@@ -87,8 +87,7 @@ class Transfer(Struct):
     is_fully_listed: bool = True
 
 
-async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
-    """`rotation` is that of the configuration. No coordinator may have put it in the ledger yet."""
+async def back_up(access: Access, folder: Path) -> Transfer:
     (folder / "blobs").mkdir(mode=0o700, parents=True, exist_ok=True)
     if (journal := folder / f"{LEDGER_FILE}-wal").exists() and journal.stat().st_size:
         raise BadInputError(
@@ -103,8 +102,6 @@ async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
                 contextlib.aclosing(Caller(access)) as caller,
                 connect_blobs(access) as blobs,
             ):
-                if rotation:
-                    await _revoke_the_voided(access, scratch, rotation)
                 backup = _Backup(caller, blobs, draft, folder)
                 await patiently(backup.fetch_ledger)
                 may_replace = _may_replace(draft.path, folder / LEDGER_FILE)
@@ -119,15 +116,11 @@ async def back_up(access: Access, folder: Path, rotation: str = "") -> Transfer:
             sync_folder(each)
         if not may_replace:
             (folder / LEDGER_FILE).rename(folder / f"damaged-{secrets.token_hex(4)}.sqlite")
+        credentials.note_secrets(access, folder)
         draft.path.replace(folder / LEDGER_FILE)
     sync_folder(folder)
     sync_folder(folder.resolve().parent)
     return transfer
-
-
-async def _revoke_the_voided(access: Access, scratch: Path, rotation: str) -> None:
-    async with connect(access, scratch) as storage:
-        await patiently(TokenBook(storage.ledger, [], rotation).revoke_the_voided)
 
 
 @contextlib.contextmanager
@@ -303,11 +296,13 @@ async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
         await asyncio.to_thread(os.fsync, file.fileno())
 
 
-async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
+async def restore(
+    access: Access, source: Path, may_replace: bool, keeps_secrets: bool = False
+) -> Transfer:
     """Restores the farm from a backup, or from a copy of the replicated log that a store has kept.
 
-    Traces and other files that the farm already has are kept, and machines that it has revoked stay
-    so. Without `may_replace`, the farm must be unused.
+    The farm keeps the traces and other files that it has, and its tokens and revocations.
+    Without `may_replace`, the farm must be unused. credentials.py explains `keeps_secrets`.
     """
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
@@ -328,7 +323,7 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
         with contextlib.closing(backup):
             wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
-            await patiently(partial(revocations.carry_over, access, backup))
+            await patiently(partial(credentials.carry_over, access, backup, source, keeps_secrets))
             await epochs.decree(access, backup)
     return transfer
 

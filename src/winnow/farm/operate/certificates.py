@@ -38,7 +38,7 @@ class Authority(NamedTuple):
         import trustme
 
         authority = trustme.CA.from_pem(self.certificate.encode(), self.key.encode())
-        expiry = datetime.datetime.now() + LASTS
+        expiry = datetime.datetime.now(datetime.UTC) + LASTS
         leaf = authority.issue_cert(*sorted(hosts), organization_name="Winnow", not_after=expiry)
         return Identity(
             leaf.cert_chain_pems[0].bytes().decode(), leaf.private_key_pem.bytes().decode()

@@ -2,6 +2,7 @@
 
 import collections
 import secrets
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import get_args
@@ -13,6 +14,7 @@ from winnow.farm import config
 from winnow.farm.config import Access, Identity, Right
 from winnow.farm.operate import certificates, store_list
 from winnow.farm.operate.certificates import Authority
+from winnow.farm.runtime import expiry
 from winnow.farm.runtime.service import write_private
 from winnow.farm.storage.machines import keys
 from winnow.trace.errors import BadInputError
@@ -129,7 +131,6 @@ class Farm(Struct):
         """
         tokens = (structs.replace(token, secret=_secret()) for token in self.coordinator.tokens)
         self.coordinator.tokens, self.coordinator.rotation = tuple(tokens), secrets.token_hex(8)
-        self.store.rotation = self.coordinator.rotation
         self.renew_passwords()
 
     def renew_passwords(self) -> None:
@@ -165,11 +166,34 @@ class Farm(Struct):
         self._tell_every_role(authority=authority)
         self.store.identity, self.authority_key = identity, None
 
-    def check_certificates(self) -> None:
-        """Raises BadInputError if the stores could not use their certificate."""
+    def renew_certificates(self) -> None:
+        """Issues new certificates from the same CA, so that nodes can take them one at a time."""
+        if (authority := self.store.access.authority) is None:
+            raise BadInputError("the farm has no certificates (--tls gives it some)")
+        if self.authority_key is None:
+            raise BadInputError(
+                f"the folder has no {AUTHORITY_KEY_FILE} to issue certificates with (put it back,"
+                " or renew your own with --certificate, --store-certificate and --authority)"
+            )
+        self.issue_certificates(Authority(authority, self.authority_key))
+
+    def check_certificates(self) -> list[str]:
+        """Raises BadInputError if a certificate has expired, or the stores could not use theirs.
+
+        Returns a warning for each that will expire soon.
+        """
         identity, authority = self.store.identity, self.store.access.authority
+        identities = {"the stores": identity, "the coordinators": self.coordinator.identity}
+        expiries = {name: expiry.expiry_of(it.certificate) for name, it in identities.items() if it}
+        advice = "--renew-certificates renews the farm's own, and keeps every token"
+        for owner, unix_s in expiries.items():
+            if unix_s <= time.time():
+                raise BadInputError(f"{expiry.warning_about(owner, unix_s)} ({advice})")
         if identity is not None and authority is not None:
             certificates.require_fit_for_stores(identity, authority, self._store_hosts)
+            expiries["the stores' authority"] = expiry.expiry_of(authority, of_any=True)
+        warnings = (expiry.warning_about(*each) for each in expiries.items())
+        return [f"{warning} ({advice})." for warning in warnings if warning]
 
     def save(self, folder: Path) -> None:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -1,9 +1,8 @@
 """Who may use the farm: the tokens in the coordinators' file, and those made by command since.
 
 The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
-reads the changes every second or two. One that is cut off from the stores changes nothing and
-hands out no data. So a token that was revoked meanwhile can see only the state of the farm's nodes,
-which an operator needs most during an outage.
+reads the changes every second or two. A token works only while that list is fresh, so a
+coordinator that is cut off from the stores lets nobody in.
 """
 
 import asyncio
@@ -29,9 +28,8 @@ from winnow.trace.errors import BadInputError
 
 LOG = "tokens"
 READ_EVERY_S = 1.5
-# A request for data or a change needs the list of tokens to have been read this recently.
+# Every request needs the list of tokens to have been read this recently.
 FRESH_S = 3.0
-REVOKED_AT_ONCE = 1000
 # Even a token that may only read can sign out, and must not be able to flood the ledger that way.
 SIGN_OUT_EVERY_S = 0.5
 
@@ -78,17 +76,22 @@ _decoder: msgspec.json.Decoder[_Entry]
 _decoder = msgspec.json.Decoder(_Entry)
 
 
-def outlasting_a_restore(of_farm: set[bytes], of_backup: set[bytes]) -> set[bytes]:
-    """The farm's revocations, and its operators' tokens, which may be the only ones left."""
-    entries = {each: _decoder.decode(each) for each in of_farm | of_backup}
+def entries_for_a_restore(
+    of_farm: list[bytes], of_backup: list[bytes], keeps_the_backups: bool
+) -> list[bytes]:
+    """What must follow a backup's entries, so that only the farm's present tokens work.
+
+    A token that only the backup has may have been revoked since, in a ledger that is gone.
+    """
+    entries, known = {each: _decoder.decode(each) for each in of_farm + of_backup}, {*of_backup}
+
+    def made_in(log: list[bytes]) -> set[str]:
+        return {it.digest for it in map(entries.__getitem__, log) if isinstance(it, TokenHolder)}
+
     revoked = {entry.digest for entry in entries.values() if isinstance(entry, _Revoked)}
-
-    def outlasts(entry: _Entry) -> bool:
-        if isinstance(entry, TokenHolder):
-            return entry.is_operator and entry.digest not in revoked
-        return isinstance(entry, _Revoked)
-
-    return {each for each in of_farm if outlasts(entries[each])}
+    void = set() if keeps_the_backups else made_in(of_backup) - made_in(of_farm) - revoked
+    later = [it for it in of_farm if it not in known and not isinstance(entries[it], _Weighed)]
+    return later + [encode_readable(_Revoked(it, "a restore", time.time())) for it in sorted(void)]
 
 
 def digest_of(secret: str) -> str:
@@ -128,19 +131,13 @@ class TokenBook:
         self.weights |= dict.fromkeys(teams, DEFAULT_WEIGHT)
         self._revoked: set[str] = set()
         self._finished_requests: set[str] = set()
-        # The digests of the tokens that a rotation has voided, though the ledger does not say so.
-        self._voided: set[str] = set()
         self._version = EMPTY
         self._read_s = -math.inf
         self._reads = SharedRead(self._read)
         self._signing_out = asyncio.Lock()
 
     def was_read_within(self, seconds: float) -> bool:
-        """Whether the list is as fresh as that. With infinity, whether it has ever been read."""
         return time.monotonic() - self._read_s < seconds
-
-    def was_read_since(self, monotonic_s: float) -> bool:
-        return self._read_s >= monotonic_s
 
     def holders(self) -> list[TokenHolder]:
         return list(self._holders.values())
@@ -166,7 +163,7 @@ class TokenBook:
     async def keep_fresh(self) -> None:
         while True:
             with contextlib.suppress(StoreError):
-                await self.revoke_the_voided()
+                await self.refresh()
             await asyncio.sleep(READ_EVERY_S)
 
     async def make(self, token: Token, by: str) -> TokenHolder:
@@ -225,17 +222,6 @@ class TokenBook:
             await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s(), finished))
             await self.refresh()
 
-    async def revoke_the_voided(self) -> None:
-        """Puts a rotation's effect in the ledger, since a backup may be restored to a new farm,
-        whose configuration knows nothing of that rotation.
-        """
-        await self.refresh()
-        while digests := sorted(self._voided)[:REVOKED_AT_ONCE]:
-            revoked = (_Revoked(each, "a rotation", self._ledger.unix_s()) for each in digests)
-            with contextlib.suppress(ConflictError):
-                await self._ledger.append(LOG, [*map(encode_readable, revoked)], self._version)
-            await self.refresh()
-
     async def _try_to_write(self, entry: _Entry) -> None:
         with contextlib.suppress(ConflictError):
             await append_settled(self._ledger, LOG, encode_readable(entry), self._version)
@@ -254,9 +240,6 @@ class TokenBook:
                 continue
             self._holders.pop(entry.digest, None)
             self._revoked.add(entry.digest)
-            if isinstance(entry, TokenHolder):
-                self._voided.add(entry.digest)
-            else:
-                self._voided.discard(entry.digest)
+            if isinstance(entry, _Revoked):
                 self._finished_requests.add(entry.request)
         self._version, self._read_s = page.version, began_s

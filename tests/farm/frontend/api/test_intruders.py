@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import socket
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -26,7 +27,7 @@ from winnow.farm.intake.shapes import CampaignRequest
 from winnow.farm.records import tokens
 from winnow.farm.runtime import vetting
 from winnow.farm.storage.access.client import connect
-from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.interface import Health, UnavailableError
 from winnow.farm.storage.machines.keys import machine_named_in
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Summary, Trace
@@ -149,11 +150,12 @@ def test_a_request_that_is_slow_to_check_in_any_way_is_refused(
     assert (response.status_code, "to check" in response.text) == (400, True)
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_even_if_its_time_runs_out_while_a_finalizer_runs(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(vetting, "LONGEST_CPU_S", 0.05)
+    # A coordinator has Python's own hook. That of pytest is in Python, and would be cut short too.
+    monkeypatch.setattr(sys, "unraisablehook", sys.__unraisablehook__)
 
     def work() -> None:
         until_s = time.thread_time() + 0.2
@@ -209,7 +211,7 @@ def _let_the_known_tokens_go_stale(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(tokens, "time", SimpleNamespace(monotonic=lambda: later_s))
 
 
-def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_its_state(
+def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_the_outage(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It cannot hear that the token has been revoked."""
@@ -220,10 +222,14 @@ def test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_i
         assert [http.get(path).status_code for path in paths] == [200, 200, 200, 200]
         monkeypatch.setattr(farm.storage.ledger, "read", no_quorum)
         _let_the_known_tokens_go_stale(monkeypatch)
-        assert [http.get(path).status_code for path in paths] == [503, 503, 200, 200]
+        assert [http.get(path).status_code for path in paths] == [503, 503, 503, 503]
+        assert "stores do not answer" in http.get("/farm").text
+        monkeypatch.setattr(farm.storage, "health", lambda: Health("no storage quorum"))
+        metrics = httpx.get(f"{farm.url}/health?as_metrics=true").text
+        assert "winnow_accepting 0.0" in metrics
+        assert "winnow_jobs" not in metrics and "winnow_worker" not in metrics
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot read the revocation")
 def test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -233,4 +239,6 @@ def test_a_coordinator_that_missed_a_revocation_shows_that_token_no_state(
         elsewhere = tokens.TokenBook(MemoryStorage(farm.storage.contents).ledger, WITH_AN_OPERATOR)
         asyncio.run(elsewhere.revoke("viewer", "operator"))
         _let_the_known_tokens_go_stale(monkeypatch)
-        assert http.get("/v1/farm").status_code in (401, 503)
+        for path in ("/v1/farm", "/v1/workers", "/v1/ready", "/farm", "/metrics"):
+            assert http.get(path).status_code == 503
+        assert http.post("/login", data={"token": "r"}).status_code == 503

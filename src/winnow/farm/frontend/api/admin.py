@@ -78,10 +78,7 @@ async def weigh_team(farm: Farm, admin: Operator, wanted: TeamWeight) -> TeamLis
 
 @router.get("/workers")
 async def list_workers(farm: Farm) -> WorkerListing:
-    """List every worker that the farm has known.
-
-    This works even while the stores have no quorum.
-    """
+    """List every worker that the farm has known."""
     roster, census = farm.coordinator.roster, farm.coordinator.census
     return WorkerListing(roster.workers(), sorted(roster.revoked), census.shortage())
 
@@ -119,7 +116,7 @@ async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
 @router.post("/workers/forget-missing")
 async def forget_missing(farm: Farm, admin: Operator) -> WorkerListing:
     """Take missing and revoked workers off the list, once their machines are gone for good."""
-    await farm.prove(farm.storage.require_writable())
+    await farm.require_writable()
     try:
         await farm.coordinator.roster.forget_the_gone()
     except ConflictError:

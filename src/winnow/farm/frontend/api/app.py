@@ -65,8 +65,13 @@ async def _no_refusal_after_a_write() -> AsyncIterator[None]:
             raise
 
 
-async def health(farm: Farm) -> Response:
-    """Whether this coordinator is up, and has read the farm's records lately. It needs no token."""
+async def health(farm: Farm, as_metrics: bool = False) -> Response:
+    """Whether this coordinator is up, and has read the farm's records lately. It needs no token.
+
+    With `as_metrics` it tells Prometheus which stores serve, also while they have no quorum.
+    """
+    if as_metrics:
+        return metrics.public_metrics(farm)
     if not farm.coordinator.is_current:
         raise farm.refusal("this coordinator has not been able to read the ledger")
     return answer(Ready(farm.coordinator.session))

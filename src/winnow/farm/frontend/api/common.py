@@ -1,8 +1,6 @@
 """The dependencies that API routes can ask for, such as the caller's token or the named job."""
 
 import asyncio
-import math
-import time
 import uuid
 from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import partial
@@ -16,11 +14,14 @@ from winnow.farm.bugs.service import Triage
 from winnow.farm.config import Access, Right, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
+from winnow.farm.frontend.api.overload import OverloadWatch
 from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.intake.shapes import ApiError
 from winnow.farm.model.jobs import Job
 from winnow.farm.model.teams import Commission, Priority, within
+from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.records.tokens import FRESH_S, TokenBook, TokenHolder
+from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.interface import StoreError
 from winnow.trace.blocks import MAX_FILE_BYTES
 
@@ -32,8 +33,6 @@ BUNDLES_AT_ONCE = 2
 # Those who read pages must not crowd out the coordinator's real work.
 DRAWINGS_AT_ONCE = 4
 
-# These tell how the nodes are, and show nothing of any controller's files or traces.
-_PATHS_OF_THE_STATE = ("/v1/farm", "/v1/workers", "/v1/ready", "/metrics", "/farm", "/login")
 _PATHS_OF_JOINING = ("/v1/ready", "/v1/workers/join")
 
 Result = TypeVar("Result")
@@ -61,6 +60,10 @@ class Context:
         self.cookie_secret = cookie_secret  # every coordinator has it, and the ledger does not
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
         self.intake = Intake()
+        self.overload = OverloadWatch()
+        self.certificate_expiries: dict[str, float] = {}  # as Unix times, by node
+        # A proof calls every store. With one for each request, a burst would drown their answers.
+        self._proofs_of_room = SharedRead(lambda: self.storage.require_writable())
         # Anyone may post to the sign-in form, and must not take the room that traces need.
         self.form_intake = Intake()
         self.bundle_uploads = asyncio.Semaphore(BUNDLES_AT_ONCE)
@@ -71,24 +74,21 @@ class Context:
     async def identify_token(
         self, secret: str, request: Request, to_change: bool
     ) -> TokenHolder | None:
-        """A token that is not on the list may be new, unless the list was read after it came."""
-        came_s = time.monotonic()
-        holder = await self.identify(partial(self.tokens.by_secret, secret), request, to_change)
-        if holder or self.tokens.is_revoked(secret) or self.tokens.was_read_since(came_s):
-            return holder
-        raise self.refusal("this coordinator cannot read the list of tokens just now")
+        if self.tokens.is_revoked(secret):  # which is for good, so no quorum is needed to say so
+            return None
+        return await self.identify(partial(self.tokens.by_secret, secret), request, to_change)
 
     async def identify(
         self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
     ) -> TokenHolder | None:
-        """Finds who holds the caller's token, and first rereads the list of tokens if that is
-        needed.
+        """Finds who holds the caller's token or cookie.
 
-        An operator must be able to see the farm's state while the stores have no quorum, so for
-        that a list of any age will do. But a coordinator that has never read the list cannot tell
-        which tokens in its configuration have been revoked, so it lets nobody in.
+        Either works only while the ledger confirms it. So a coordinator that cannot read the list
+        of tokens refuses every request, and says why.
         """
-        holder = await self._look_up_freshly(look_up, request, to_change)
+        if look_up() is None or not self.tokens.was_read_within(FRESH_S):  # it may be new
+            await self.prove(self.tokens.refresh())
+        holder = look_up()
         if holder and holder.right == "join" and request.scope["path"] not in _PATHS_OF_JOINING:
             raise ApiError("not-allowed", f"the token {holder.name!r} only lets machines join")
         if holder and to_change and (holder.made_by or not holder.is_operator):
@@ -105,20 +105,13 @@ class Context:
                 "config/worker.json, and run `winnow up` again)",
             )
 
-    async def _look_up_freshly(
-        self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
-    ) -> TokenHolder | None:
-        tokens, holder = self.tokens, look_up()
-        is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
-        oldest_s = math.inf if is_of_state and not to_change else FRESH_S
-        if holder is not None and tokens.was_read_within(oldest_s):
-            return holder
-        try:
-            await self.prove(tokens.refresh())
-        except ApiError:
-            if not tokens.was_read_within(oldest_s if holder else math.inf):
-                raise
-        return look_up()
+    async def require_writable(self) -> None:
+        """Refuses the request unless the stores have shown, since it came, that they can save."""
+        await self.prove(self._proofs_of_room.join())
+
+    async def keep_watch(self) -> None:
+        """The work that the routes need done in the background."""
+        await keep_running(self.tokens.keep_fresh(), self.overload.run())
 
     async def prove(self, proof: Awaitable[Result]) -> Result:
         """Awaits a call to the stores for a few seconds, and otherwise refuses the request.
@@ -137,8 +130,11 @@ class Context:
         """The error for a request that the stores could not serve.
 
         Its code is `refused` if they are known to be down or full. Otherwise it is `recovering`,
-        which tells the client to try again shortly.
+        which tells the client to try again shortly. An overloaded coordinator cannot tell whether
+        they are down, and says only that it is `busy`.
         """
+        if self.overload.is_overloaded:
+            return ApiError("busy", "this coordinator is overloaded; try again")
         known_reason = self.storage.health().refusal
         return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
 

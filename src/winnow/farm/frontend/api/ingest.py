@@ -117,7 +117,7 @@ async def save_bundle(
     request: Request, farm: Farm, token: Submitter, bundle: BundleId
 ) -> BundleState:
     """Save the archive of a large build. Do that before sending a trace or target that names it."""
-    await farm.prove(farm.storage.require_writable())
+    await farm.require_writable()
     if farm.bundle_uploads.locked():
         raise ApiError("busy", "other bundles are arriving; try again")
     async with farm.bundle_uploads:

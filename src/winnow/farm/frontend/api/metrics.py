@@ -1,8 +1,12 @@
-"""The farm's metrics for Prometheus. They are served without a quorum, when they matter most."""
+"""The farm's metrics for Prometheus.
+
+/metrics needs a token, which only a quorum can confirm. So those that show an outage are also at
+/health, which needs none. They tell nothing of any team's work, or of the workers.
+"""
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, get_args
@@ -12,7 +16,7 @@ from fastapi.responses import PlainTextResponse
 
 from winnow.farm.bugs.records import BugState
 from winnow.farm.bugs.service import RECENT_S
-from winnow.farm.frontend.api.common import Farm, Own
+from winnow.farm.frontend.api.common import Context, Farm, Own
 from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.team_view import TeamView
@@ -32,18 +36,35 @@ async def metrics(farm: Farm, own: Own) -> PlainTextResponse:
     """
     with suppress(ApiError):
         await farm.prove(farm.coordinator.triage.refresh())
+    return _report(partial(_measure_nodes, farm), partial(_measure, own))
+
+
+def public_metrics(farm: Context) -> PlainTextResponse:
+    return _report(partial(_measure_nodes, farm))
+
+
+def _report(*measurements: Callable[[partial[None]], None]) -> PlainTextResponse:
     registry = prometheus.CollectorRegistry()
     prometheus.ProcessCollector(registry=registry)
-    _measure(own, partial(_add, registry))
+    for measure in measurements:
+        measure(partial(_add, registry))
     text = prometheus.generate_latest(registry)
     return PlainTextResponse(text, media_type=prometheus.CONTENT_TYPE_LATEST)
+
+
+def _measure_nodes(farm: Context, add: partial[None]) -> None:
+    view = view_of(farm.coordinator)
+    add("coordinators", "Coordinators that this one hears.", len(view.coordinators))
+    add("accepting", "0 while new work is refused.", view.refusal is None)
+    serving = {store.name: store.state == "serving" for store in view.stores}
+    add("store_serving", "1 if the store serves.", serving, "store")
+    meaning = "The Unix time at which the TLS certificate that a node presents expires."
+    add("certificate_expiry_seconds", meaning, farm.certificate_expiries, "node")
 
 
 def _measure(own: TeamView, add: partial[None]) -> None:
     coordinator = own.coordinator
     view = view_of(coordinator)
-    add("coordinators", "Coordinators that this one hears.", len(view.coordinators))
-    add("accepting", "0 while new work is refused.", view.refusal is None)
     add("waiting_tasks", "Tasks that want a worker.", sum(each.waiting for each in view.shares))
     wanted = sum(each.running + each.waiting for each in view.shares)
     if coordinator.nights.open:  # a night asks only for the workers that there are
@@ -55,8 +76,6 @@ def _measure(own: TeamView, add: partial[None]) -> None:
     states = dict.fromkeys(get_args(BugState), 0) | Counter(bug.state for bug in bugs)
     add("bugs", "Bugs. The new ones were first seen in the last day.", states, "state")
 
-    serving = {store.name: store.state == "serving" for store in view.stores}
-    add("store_serving", "1 if the store serves.", serving, "store")
     free_bytes = {store.name: store.free_bytes for store in view.stores}
     add("store_free_bytes", "Room on the store's disk.", free_bytes, "store")
 

@@ -29,8 +29,9 @@ router = JsonRouter(prefix="/v1")
 @router.get("/ready")
 async def ready(farm: Farm, to_write: bool = False) -> shapes.Ready:
     """Whether this coordinator can serve a request just now. Clients use it to choose one."""
-    catalog = farm.coordinator.catalog
-    await farm.prove(farm.storage.require_writable() if to_write else catalog.refresh())
+    await farm.prove(farm.coordinator.catalog.refresh())
+    if to_write:
+        await farm.require_writable()
     return shapes.Ready(farm.coordinator.session)
 
 
@@ -152,10 +153,7 @@ async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
 
 @router.get("/farm")
 async def overview(own: Own) -> shapes.FarmView:
-    """Show the stores, the workers, the queue, and how many workers each job has and is due.
-
-    This works even while the stores have no quorum.
-    """
+    """Show the stores, the workers, the queue, and how many workers each job has and is due."""
     return seen_by(own)
 
 

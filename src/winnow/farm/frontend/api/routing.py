@@ -63,7 +63,7 @@ def _body(shape: type, path: str) -> Any:
         has_target = shape in (Target, CampaignRequest, NightRequest)
         limit = MAX_REQUEST_WITH_TARGET_BYTES if has_target else MAX_REQUEST_BYTES
         if needs_room(path):
-            await farm.prove(farm.storage.require_writable())
+            await farm.require_writable()
         else:
             await farm.prove(farm.tokens.refresh())
         limit = farm.max_trace_bytes if shape is bytes else limit

@@ -1,0 +1,33 @@
+# A token works only while the present ledger confirms it
+
+**Problem.** Two known bugs had one cause, a credential that was believed on old evidence. A cut-off coordinator showed the nodes' state to [a revoked token](bugs/a-revoked-token-saw-the-nodes-state.md), and a restore after the loss of every ledger [undid revocations](bugs/a-restore-went-on-without-the-revocations.md). An independent check at 984b4db8 also found that nothing minded a certificate's expiry.
+
+## At a coordinator
+
+Every request needs a list of tokens that is at most 3 s old. The list of paths for which any age would do is gone. The question was how operators then see an outage.
+
+| Option | Outcome |
+|---|---|
+| Trust an old list while the stores say that they have no quorum | Built earlier, and undone: it showed nothing with four stores gone |
+| A second, local port with the whole state | Not built. It adds a port to every configuration, and neither a remote Prometheus nor a browser reaches it |
+| `/metrics` gives the stores' state to any token during an outage | Built first, and dropped: a revoked or made-up token got 200, against promises X1 and X2 |
+| **`/health?as_metrics=true`, with no token** | Chosen. The refusal of `/health` already named the absent stores. It also works at a coordinator that has never read the ledger, which showed nothing before |
+
+The cost is that the list of workers and the queue cannot be seen without a quorum. No job moves then anyway.
+
+## At a restore
+
+| Option | Outcome |
+|---|---|
+| Void every token and key at each restore, and print one new token | Not built. Putting back lost blobs is a routine restore, and it would shut out every worker until each machine had a new key |
+| **Take the credentials from the farm's ledger, never from the backup** | Chosen |
+
+Tokens that only the backup has are revoked, and all the farm's later ones stay, where only operators' did before. So a rotation no longer has to be written to the ledger for the sake of backups, and that code is gone. The code that fetches the farm's ledger had to stay, as `credentials.py`.
+
+The tokens and keys of the configuration are in no ledger until they are revoked. So a backup notes a hash of the farm's secrets. If the farm still has those, and its ledger has no append in common with the backup or is on too few stores to meet every quorum, the restore is refused until the secrets are rotated. That also ends the sign-ins, and puts a new operator's token in `coordinator.json`.
+
+**What it does not cover.** A backup of 984b4db8 has no such hash, and that of another farm or from before a rotation has a different one. Tokens made by command are void then too, but those of the configuration work, as they do on any farm that starts on empty disks. `--go-on` gives up revocations like any other write that only absent stores hold. A cut-off store still trusts a machine's key for 30 s, so that workers outlast an election.
+
+## Certificates
+
+The farm's authority outlasts the certificates that it issues, so renewing issues new ones from it, and old and new nodes trust each other during a rolling restart. The warnings go by what each store presents in a handshake, and not by the files, so a store that was never restarted is noticed. `test_a_farm_is_renewed_as_it_runs_and_after_an_expiry_and_keeps_its_tokens` saves a trace while each node is down, and then starts the farm on expired certificates and renews those.

@@ -1,0 +1,149 @@
+"""Keeps a restore from bringing back a token, a sign-in or a machine's key.
+
+A backup is no authority on who may use the farm, since it lacks every later revocation. So a
+restored ledger gets the tokens and revocations of the farm's present one, and every other token of
+the backup is void. The tokens and keys in the configuration cannot be voided that way. If the farm
+has lost its ledger, nothing says which of them were revoked, and they must be replaced first.
+"""
+
+import contextlib
+import logging
+import secrets
+import sqlite3
+import tempfile
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from winnow.farm.config import Access
+from winnow.farm.records import tokens
+from winnow.farm.runtime.service import write_private
+from winnow.farm.storage.access.calls import Caller, Read, Write
+from winnow.farm.storage.access.interface import EMPTY, StoreError, UnavailableError
+from winnow.farm.storage.access.ledger import RECORD_FORMAT
+from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
+from winnow.farm.storage.ledger.quorum import most_advanced
+from winnow.farm.storage.machines.keys import REVOKED_LOG
+from winnow.trace.errors import BadInputError
+
+logger = logging.getLogger(__name__)
+
+_NOT_REPLACED = "the farm's ledger was not replaced, since its revocations cannot be read"
+_SECRETS_FILE = "secrets.sha256"
+
+
+class _Present(NamedTuple):
+    """What the farm's own ledger says."""
+
+    tokens: list[bytes]
+    revoked_machines: list[bytes]
+    has_every_revocation: bool  # that was made since the backup
+
+
+def note_secrets(access: Access, folder: Path) -> None:
+    write_private(folder / _SECRETS_FILE, _hash_of_secrets(access))
+
+
+def _hash_of_secrets(access: Access) -> bytes:
+    return tokens.derived(access.ledger_secret, "backup").encode()
+
+
+def _has_the_secrets_of(source: Path, access: Access) -> bool:
+    path = (source if source.is_dir() else source.parent) / _SECRETS_FILE
+    return path.is_file() and path.read_bytes() == _hash_of_secrets(access)
+
+
+async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: bool) -> None:
+    """Gives a copy of a backup's ledger the farm's present tokens and revocations.
+
+    `keeps_secrets` is the operator's word that nothing has been revoked since the backup.
+    """
+    present = await _read_the_farm(access, backup)
+    is_in_doubt = _has_the_secrets_of(source, access) and not present.has_every_revocation
+    if is_in_doubt and not keeps_secrets:
+        raise BadInputError(
+            "the ledger was not restored: this farm has lost its own, so a token or a key that was"
+            " revoked after the backup would work again. Run `winnow configure --rotate-secrets`,"
+            " restart every node, and restore again. If nothing was revoked, add --keep-secrets"
+        )
+    known, _ = _entries_in(backup, tokens.LOG)
+    _append(backup, tokens.LOG, tokens.entries_for_a_restore(present.tokens, known, is_in_doubt))
+    known, _ = _entries_in(backup, REVOKED_LOG)
+    _append(backup, REVOKED_LOG, sorted({*present.revoked_machines} - {*known}))
+
+
+def _append(copy: Copy, log: str, entries: list[bytes]) -> None:
+    if entries:
+        _, version = _entries_in(copy, log)
+        copy.apply([[Write(log, version, secrets.token_hex(16), tuple(entries), RECORD_FORMAT)]])
+
+
+async def _read_the_farm(access: Access, backup: Copy) -> _Present:
+    """Reads the most advanced copy that is not damaged, since such a farm may lack a quorum.
+
+    Raises UnavailableError if no store with that copy can give it now.
+    """
+    obstacle: Exception | None = None
+    damaged: set[str] = set()
+    async with contextlib.aclosing(Caller(access)) as caller:
+        reports = await caller.reports(access.voters)
+        heads = {name: each.head for name, each in reports.items()}
+        while (name := most_advanced(heads)) and (head := heads.pop(name)) and head.version:
+            (store,) = (each for each in access.voters if each.name == name)
+            try:
+                with (
+                    tempfile.TemporaryDirectory() as scratch,
+                    contextlib.closing(Copy(Path(scratch) / "ledger.sqlite")) as copy,
+                ):
+                    await copy.open()
+                    take = partial(copy.take, epoch=head.epoch, is_new=True)
+                    await send(partial(caller.snapshot, store), None, take)
+                    # A quorum has each revocation, so it is among so many copies.
+                    sound = (it.head for its_name, it in reports.items() if its_name not in damaged)
+                    copies = sum(bool(each and each.version) for each in sound)
+                    are_enough = copies + access.quorum > len(access.voters)
+                    return _Present(
+                        _entries_in(copy, tokens.LOG)[0],
+                        _entries_in(copy, REVOKED_LOG)[0],
+                        are_enough and _has_a_past_in_common(copy, backup),
+                    )
+            except (StoreError, DamagedCopyError) as error:
+                logger.warning("the revocations that %s knows cannot be read: %s", name, error)
+                if isinstance(error, DamagedCopyError):
+                    damaged.add(name)
+                else:
+                    obstacle = error
+                    heads = {other: its for other, its in heads.items() if its == head}
+            except (sqlite3.Error, OSError) as error:
+                raise BadInputError(f"{_NOT_REPLACED}: {error} (make room in TMPDIR)") from error
+    if obstacle:
+        raise UnavailableError(f"{_NOT_REPLACED}: {obstacle} (restart the stores)")
+    return _Present([], [], has_every_revocation=False)
+
+
+def _has_a_past_in_common(farm: Copy, backup: Copy) -> bool:
+    """False for a ledger that was begun anew on empty disks. Each append has a random id."""
+    oldest = [found for copy in (farm, backup) if (found := _first_append(copy, EMPTY))]
+    if len(oldest) < 2:
+        return True  # an empty backup brings nothing back
+    # Appends are dropped as they are superseded, so the oldest of the later copy is in both.
+    version, _ = max(oldest)
+    return _first_append(farm, version - 1) == _first_append(backup, version - 1)
+
+
+def _first_append(copy: Copy, after: int) -> tuple[int, bytes] | None:
+    reads = [Read(logs, after, 1) for logs in ("*", "*.*", "*.*.*")]
+    return min((it for each in copy.apply([reads])[0].answers for it in each.found), default=None)
+
+
+def _entries_in(copy: Copy, log: str) -> tuple[list[bytes], int]:
+    """The entries of one log, and its version."""
+    entries: list[bytes] = []
+    version = EMPTY
+    while found := copy.apply([[Read(log, version, None)]])[0].answers[0].found:
+        version = found[-1][0]
+        for _, record in found:
+            entries += msgspec.msgpack.decode(record, type=Write).entries
+    return entries, version
