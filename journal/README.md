@@ -82,6 +82,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 ## The testbed
 
 - [No verdict unless the run was like real machines, and judged something](no-verdict-unless-like-real-machines.md)
+- [One judge](one-judge.md)
 - [A switch that is cheap, and that behaves like a real one](switch-emulation.md)
 - [One process for all switches, or one each](switch-processes.md)
 - [Checking the invariants without following every frame again](incremental-checking.md)

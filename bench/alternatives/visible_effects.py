@@ -6,14 +6,14 @@ journal/long-turns.md.
 
 from typing import NamedTuple
 
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
+from winnow.replay.judgement import ReplayFacts
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
-from winnow.testbed.settling.strain import Strain
 from winnow.trace.sameness import same_violation
 
 
@@ -26,13 +26,14 @@ class Judgements(NamedTuple):
 class _Replay(ReplayPlayer):
     has_come = is_hit_unless_visible = False
 
-    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
+    def facts(self) -> ReplayFacts:
+        facts = super().facts()
         recorded, seen = self._plan.violation, self._run.violation
         if recorded and seen and same_violation(recorded, seen):
             is_visible = bool(self._drift) or seen.after_input is None
             self.has_come = True
-            self.is_hit_unless_visible = not (is_visible and strain.doubt(was_odd=True))
-        return super().judge(attempt, strain)
+            self.is_hit_unless_visible = not (is_visible and facts.run.strain.doubt(was_odd=True))
+        return facts
 
 
 class BothWays(Replayer):

@@ -21,8 +21,8 @@ from winnow.replay.driver import Replayer
 from winnow.replay.plan import stored_plan
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
+from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
-from winnow.testbed.run import new_header, open_run
 from winnow.trace.file import read_trace
 
 LATE_INPUTS = 12  # a replay with no more than these is of a search's late stage

@@ -9,10 +9,10 @@ import pytest
 from tests.cli.test_commands import as_json, winnow
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.trees import ProvidedTree
+from winnow.testbed import outside_files
 from winnow.testbed.channels.private_wiring import PrivateWiring
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.recorder import record
-from winnow.testbed.run import Run
 from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.events import Summary
 from winnow.trace.file import read_trace
@@ -149,7 +149,7 @@ def test_a_run_that_has_read_very_many_files_keeps_its_trace(
 ) -> None:
     models = (b"/project/models/%d.yang" % number for number in range(100_000))
     read = UnfrozenFiles(0.0, dict.fromkeys([*models, b"/project/routes.py"], "0" * 64))
-    monkeypatch.setattr(Run, "_unfrozen_files", lambda _run: read)
+    monkeypatch.setattr(outside_files, "unfrozen_among", lambda *_: read)
     crash(tmp_path)
     unfrozen = saved_crash(tmp_path).unfrozen
     assert unfrozen and b"/project/routes.py" in unfrozen.hashes

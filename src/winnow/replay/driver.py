@@ -1,5 +1,6 @@
 """Replays a trace, or some of its inputs, on a freshly started controller."""
 
+import dataclasses
 import os
 import time
 from collections.abc import Iterable, Mapping
@@ -14,7 +15,6 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import (
     ATTEMPT,
     MAX_INPUTS_WITH_HISTORY,
-    RACED,
     Attempt,
     Phases,
     Subsequence,
@@ -23,6 +23,7 @@ from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.crash_remarks import CrashRemarks
 from winnow.replay.derive.planner import Planner
 from winnow.replay.elsewhere import RecordedMistake
+from winnow.replay.judgement import ReplayFacts, judge_replay
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.replay.playing import MOST_INPUTS_OF_A_SHORT_TRACE, ReplayPlayer
 from winnow.replay.proposals import history_of
@@ -33,12 +34,13 @@ from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
+from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
-from winnow.testbed.run import Run, new_header, open_run
-from winnow.testbed.settling.strain import Strain, Usage
+from winnow.testbed.run import Run
+from winnow.testbed.settling.strain import Usage
 from winnow.testbed.unheard import hosts_that_may_have_raced
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input, Record, Settle, Trace
+from winnow.trace.events import Header, Input, Record, Settle, Trace
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
@@ -52,27 +54,31 @@ def enough_marker(log: Path) -> Path:
     return log.with_name(f"{log.name}.enough")
 
 
-def _by_its_clean_rounds(attempt: Attempt, strain: Strain) -> Attempt:
-    """Makes a search's replay a miss of the rounds that passed, if a later one was not judged.
-
-    That will not do for a certificate or for the check of a build, which need every round.
-    """
-    if attempt.outcome != "inconclusive" or attempt.rounds == 1 or strain.trouble:
-        return attempt
-    reason = f"round {attempt.rounds} could not be judged: {attempt.reason}"
-    attempt = replace(attempt, cause=None, violation=None, doubted_violation=None)
-    return replace(attempt, outcome="missed", reason=reason, rounds=attempt.rounds - 1)
-
-
-def _without_the_new_build(attempt: Attempt) -> Attempt:
-    """A replay that has ended before its first upgrade neither blames a build nor clears it."""
-    reason = "it ended before any replica was upgraded to this build"
-    attempt = replace(attempt, violation=None, doubted_violation=None)
-    return replace(attempt, outcome="inconclusive", reason=reason)
-
-
 def _excesses_in(records: Iterable[Record], target: Target) -> set[str]:
     return excesses_of((each.line for each in records if type(each) is Input), target)
+
+
+def _require_a_true_clock(run: Run, plan: ReplayPlan, is_whole: bool) -> None:
+    # A neighbour can wait for minutes, so it cannot be made again in real time.
+    if plan.is_neighbour:
+        run.require_true_clocks()
+    elif run.testbed.clock.has_misled or (is_whole and run.needs_real_time()):
+        raise SkippedTooSoonError
+
+
+def _phases(
+    player: ReplayPlayer, played_s: float, began_s: float, planned_s: float, stopped_s: float
+) -> Phases:
+    """`played_s` is when the replay stopped by the run's own clock, as the player's times are."""
+    inputs_s = player.last_input_real_s - player.started_real_s
+    ending_s = played_s - player.last_input_real_s
+    return Phases(
+        plan_s=planned_s - began_s,
+        startup_s=stopped_s - planned_s - inputs_s - ending_s,
+        inputs_s=inputs_s,
+        ending_s=ending_s,
+        teardown_s=time.monotonic() - stopped_s,
+    )
 
 
 class Replayer:
@@ -189,33 +195,12 @@ class Replayer:
     ) -> Attempt:
         """Adds to `survived` the name of each line after which the controller has lived on."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
-        asked, plan = subsequence, self._plan_for(subsequence)
-        # A whole replay watches for all of `grace`, in case a build only delays the violation.
-        options = replace(
-            self._options,
-            watches_out_grace=subsequence is None,
-            probes=self._trace.summary.follows_probe,
-            is_varied=plan.is_neighbour,
-            orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
-            # If the recorded build needs the timekeeper's help, another is judged with it too.
-            notes_opened_files=is_traced
-            or (self._may_trace and bool(self._trace.header.target.unfrozen)),
-        )
-        # The variations of a result that test a fix can wait for minutes, so they always skip.
-        if real_time and not plan.is_neighbour:
-            options = replace(options, real_time=True)
-        if subsequence is None and self._target == self._trace.header.target:
-            options = replace(options, recorded_unix_s=self._trace.header.started_unix_s)
-        subsequence = subsequence or whole_of(self._trace)
-        topology = self.planner.topology_of(subsequence)
-        header = new_header("replay", self._target, topology, seeds=plan.seeds)
-        header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
-        header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
-        header = replace(header, flushes_lines=self._trace.header.flushes_lines)
-        header = replace(header, probes_during_faults=self._trace.header.probes_during_faults)
-        undoing = sum(map(len, undoing_of((cue.line for cue in plan.cues), topology)))
-        attempt = Attempt("inconclusive", subsequence.identity(), header.run_id)
-        attempt = replace(attempt, orderings=plan.orderings, undoing=undoing)
+        plan, kept = self._plan_for(subsequence), subsequence or whole_of(self._trace)
+        options = self._options_for(plan, subsequence is None, real_time, is_traced)
+        header = self._header_for(plan, kept)
+        undoing = sum(map(len, undoing_of((cue.line for cue in plan.cues), header.topology)))
+        unmade = Attempt("inconclusive", kept.identity(), header.run_id)
+        unmade = replace(unmade, orderings=plan.orderings, undoing=undoing)
 
         def leader() -> int | None:
             return run.testbed.network.leading_replica() if plan.habits.has_leader else None
@@ -225,76 +210,39 @@ class Replayer:
 
         roles = Roles(self._target.replicas, leader, leaders)
         gate = Gate(roles.number_of, self._target.check.grace_s)
-        said: set[str] = set()
-        planned_s, unmade, player = time.monotonic(), attempt, None
+        planned_s, player = time.monotonic(), None
         try:
             with (
                 on_one_core() if has_rival else nullcontext(),
                 open_run(header, gate, log, options, plan.habits.quiet_s) as run,
             ):
-                run.mark_noise = self.noise.marked
-                run.probes_from = self._trace.summary.probed_before
                 player = self._player_for(run, gate, roles, plan)
-                player.keeps_records = True
-                if asked and log:
+                if subsequence and log:
                     player.has_had_enough = enough_marker(log).exists
-                try:
-                    player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
-                    said = set() if survived is None else player.lived_through(self._dying_s)
-                except StartError:
-                    if plan.is_neighbour or not run.testbed.clock.has_misled:
-                        raise
-                # A neighbour can wait for minutes, so it cannot be made again in real time.
-                if plan.is_neighbour:
-                    run.require_true_clocks()
-                elif run.testbed.clock.has_misled or (asked is None and run.needs_real_time()):
-                    raise SkippedTooSoonError
+                said = self._play(run, player, has_rival, lingers=survived is not None)
+                _require_a_true_clock(run, plan, is_whole=subsequence is None)
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
-                strain = run.stop()
-                # An election that other programs may have caused voids a miss, and so a hit too.
-                was_starved = strain.is_by_others or (
-                    player.has_drifted and strain.usage.is_crowded
-                )
-                if run.violation and not player.first_passed:
-                    played = Trace(header, run.testbed.recording.since(0), run.summary())
-                    if alike := self._mistake.shown_elsewhere(played):
-                        run.end_with(alike)
-                attempt = replace(player.judge(attempt, strain), was_starved=was_starved)
-                if asked and not real_time:
-                    attempt = _by_its_clean_rounds(attempt, strain)
-                records = run.testbed.recording.since(0)
-                if asked and attempt.violation:
-                    attempt = self._unless_unfair(attempt, records)
-                    attempt = self._unless_raced(attempt, asked, run.raced_hosts)
-                if self._must_upgrade and run.summary().ran_only_old_build:
-                    attempt = _without_the_new_build(attempt)
-                is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
-                if is_short and attempt.outcome != "inconclusive":
+                attempt = self._judged(unmade, run, player, subsequence, real_time)
+                if (
+                    len(kept.inputs) <= MAX_INPUTS_WITH_HISTORY
+                    and attempt.outcome != "inconclusive"
+                ):
                     fingerprinter = self.planner.fingerprinter
                     history = history_of(*player.first_round, fingerprinter, plan.habits)
                     attempt = replace(attempt, history=history)
-                if attempt.outcome == "reproduced":
-                    diagnosis = diagnose(Trace(header, records, run.summary()))
-                    attempt = replace(attempt, diagnosis=diagnosis)
-                ended_s = time.monotonic()
-                inputs_s = player.last_input_real_s - player.started_real_s
-                ending_s = played_s - player.last_input_real_s
-                phases = Phases(
-                    plan_s=planned_s - began_s,
-                    startup_s=stopped_s - planned_s - inputs_s - ending_s,
-                    inputs_s=inputs_s,
-                    ending_s=ending_s,
-                    teardown_s=ended_s - stopped_s,
+                attempt = replace(
+                    attempt,
+                    seconds=time.monotonic() - began_s,
+                    cpu_s=Usage.so_far().since(usage_before).cpu_s,
+                    phases=_phases(player, played_s, began_s, planned_s, stopped_s),
+                    skipped_s=run.testbed.poller.skipped_s,
                 )
-                cpu_s = Usage.so_far().since(usage_before).cpu_s
-                attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
-                attempt = replace(attempt, skipped_s=run.testbed.poller.skipped_s)
                 encode = msgspec.msgpack.encode
                 run.finish(
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError:
-            return self._attempt(asked, log, True, has_rival, survived=survived)
+            return self._attempt(subsequence, log, True, has_rival, survived=survived)
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)
@@ -306,25 +254,88 @@ class Replayer:
             survived |= said
         return attempt
 
-    def _unless_unfair(self, attempt: Attempt, records: list[Record]) -> Attempt:
-        """Drops the violation of a shortened trace that asks more of the controller than both its
-        target and the recording do. That is neither a hit nor a finding.
-        """
-        target = self._trace.header.target
-        if excesses := _excesses_in(records, target):
-            excesses -= _excesses_in(self._trace.records, target)
-        if not excesses or attempt.outcome == "inconclusive":
-            return attempt
-        reason = f"the target does not claim to survive {min(excesses)}"
-        return replace(attempt, outcome="missed", violation=None, reason=reason)
+    def _options_for(
+        self, plan: ReplayPlan, is_whole: bool, real_time: bool, is_traced: bool
+    ) -> Options:
+        # A whole replay watches for all of `grace`, in case a build only delays the violation.
+        options = replace(
+            self._options,
+            watches_out_grace=is_whole,
+            probes=self._trace.summary.follows_probe,
+            is_varied=plan.is_neighbour,
+            orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
+            # If the recorded build needs the timekeeper's help, another is judged with it too.
+            notes_opened_files=is_traced
+            or (self._may_trace and bool(self._trace.header.target.unfrozen)),
+        )
+        # The variations of a result that test a fix can wait for minutes, so they always skip.
+        if real_time and not plan.is_neighbour:
+            options = replace(options, real_time=True)
+        if is_whole and self._target == self._trace.header.target:
+            options = replace(options, recorded_unix_s=self._trace.header.started_unix_s)
+        return options
 
-    def _unless_raced(self, attempt: Attempt, inputs: Subsequence, hosts: set[str]) -> Attempt:
-        """Keeps a race between two moves of these hosts out of a result, if it was not recorded."""
-        if attempt.outcome != "reproduced" or not hosts or hosts <= self._recorded_races:
+    def _header_for(self, plan: ReplayPlan, kept: Subsequence) -> Header:
+        """A replay treats the controller as the release that made its recording did."""
+        header = new_header(
+            "replay", self._target, self.planner.topology_of(kept), seeds=plan.seeds
+        )
+        header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
+        header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
+        header = replace(header, flushes_lines=self._trace.header.flushes_lines)
+        return replace(header, probes_during_faults=self._trace.header.probes_during_faults)
+
+    def _play(self, run: Run, player: ReplayPlayer, has_rival: bool, lingers: bool) -> set[str]:
+        """If it `lingers`, it returns the names of the lines that the controller has outlived."""
+        run.mark_noise = self.noise.marked
+        run.prober.repeats_from = self._trace.summary.probed_before
+        player.keeps_records = True
+        try:
+            player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
+            return player.lived_through(self._dying_s) if lingers else set()
+        except StartError:
+            if run.testbed.options.is_varied or not run.testbed.clock.has_misled:
+                raise
+            return set()
+
+    def _judged(
+        self,
+        unmade: Attempt,
+        run: Run,
+        player: ReplayPlayer,
+        asked: Subsequence | None,
+        real_time: bool,
+    ) -> Attempt:
+        """Ends the controller, adds the facts that need the recording, and has them judged."""
+        run.stop()
+        played = Trace(run.header, run.testbed.recording.since(0), run.summary())
+        if not player.first_passed and (alike := self._mistake.shown_elsewhere(played)):
+            run.end_with(alike)
+            played = replace(played, summary=run.summary())
+        facts = dataclasses.replace(player.facts(), must_upgrade=self._must_upgrade)
+        if asked:
+            facts = self._with_what_its_cuts_did(facts, asked, played, run.raced_hosts)
+            facts = dataclasses.replace(facts, needs_every_round=real_time)
+        attempt = judge_replay(replace(unmade, tally=player.tally()), facts)
+        if attempt.outcome != "reproduced":
             return attempt
-        if len(inputs.inputs) > MOST_INPUTS_OF_A_SHORT_TRACE:
-            return replace(attempt, reason=attempt.reason or RACED)
-        return replace(attempt, outcome="missed", violation=None, reason=f"it hit, but {RACED}")
+        return player.with_its_timing(replace(attempt, diagnosis=diagnose(played)))
+
+    def _with_what_its_cuts_did(
+        self, facts: ReplayFacts, asked: Subsequence, played: Trace, raced_hosts: set[str]
+    ) -> ReplayFacts:
+        """Notes what a failing replay has asked of the controller, and its recording has not."""
+        if not facts.run.violation:
+            return facts
+        target = self._trace.header.target
+        if excesses := _excesses_in(played.records, target):
+            excesses -= _excesses_in(self._trace.records, target)
+        return dataclasses.replace(
+            facts,
+            excess=min(excesses, default=""),
+            has_new_race=bool(raced_hosts) and not raced_hosts <= self._recorded_races,
+            is_long=len(asked.inputs) > MOST_INPUTS_OF_A_SHORT_TRACE,
+        )
 
     @cached_property
     def _recorded_races(self) -> set[str]:

@@ -1,13 +1,15 @@
-"""Plays the plan of one replay on a running controller, and judges whether the bug came back."""
+"""Plays the plan of one replay on a running controller, and notes what it is judged by."""
 
+import dataclasses
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager
 from itertools import pairwise
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import MAX_LISTED_EDGES, ON_THE_WAY, Attempt, Tally
+from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Tally
 from winnow.replay.departures import explain_miss
+from winnow.replay.judgement import ReplayFacts
 from winnow.replay.learn.leadership import is_unsettling
 from winnow.replay.plan import ReplayPlan, keeping_its_calm
 from winnow.replay.roles import Roles
@@ -15,25 +17,17 @@ from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
-from winnow.testbed.settling.strain import Strain
 from winnow.trace.crashes import names_in, read_crash
 from winnow.trace.events import Caught, Input, Record
-from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import can_repeat, number_in_earlier_round
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_violation
 
 MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
 _MOST_PASSED = 6  # each costs a whole `grace`
-# A correct build may break an invariant too if an input comes before it is ready, or misses it.
-_UNFIT_JUDGE = (
-    "the bug shows only with the recorded commands of its inputs, `ready`, `needs` or patterns, so "
-    "the new target file may be what hides it"
-)
 
 # For each input, the live replica that stood for each recorded one as it went in.
 Casts = dict[int, tuple[int, ...]]
@@ -62,10 +56,6 @@ class ReplayPlayer(Player):
     def first_round(self) -> tuple[list[Record], Casts]:
         """The records up to the end of the first round, and who stood for whom in it."""
         return self._first_round or (self._testbed.recording.since(0), dict(self.casts))
-
-    @property
-    def has_drifted(self) -> bool:
-        return bool(self._drift)
 
     @property
     def first_passed(self) -> Violation | None:
@@ -245,46 +235,24 @@ class ReplayPlayer(Player):
         elif self._disturbed_s and testbed.now_s - self._disturbed_s > testbed.target.check.grace_s:
             self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
 
-    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
-        """Fills in the outcome of the replay, with the reason: the recorded violation came back
-        ("reproduced"), it did not ("missed"), or the run cannot be trusted ("inconclusive").
-        """
-        recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
-        tally = self._tally()
-        idle = self._testbed.referee.idle_invariants
-        if recorded and not seen and recorded.invariant not in idle:
-            was_checked = self._run.was_checked_after(recorded.invariant, recorded.after_input)
-            idle += () if was_checked else (recorded.invariant,)
-        attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
-        attempt = replace(attempt, rounds=max(self.rounds, 1))
-        is_unprovoked = seen is not None and seen.after_input is None
-        if doubt := self._run.doubt(was_odd=bool(self._drift) or is_unprovoked):
-            attempt = replace(attempt, violation=None, doubted_violation=seen)
-            return replace(attempt, reason=doubt.detail, cause=doubt.reason)
-        # What fails before the first of its inputs says nothing of them, however alike it looks.
-        is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
-        # The recording may not have the inputs that undo a round, so they may set off another bug.
-        # A search must not follow that. To the check of a build, it is failure enough.
-        is_astray = self._has_failed_while_undoing and not self._testbed.options.watches_out_grace
-        if recorded and seen and same_violation(recorded, seen) and not (is_too_soon or is_astray):
-            judging = self._testbed.target.judging
-            if judging and judging.may_not_fit and seen.invariant not in AT_ONCE:
-                return replace(attempt, reason=_UNFIT_JUDGE, cause=Reason.UNFIT_JUDGE)
-            return self._as_a_hit(attempt)
-        if trouble := strain.trouble:
-            return replace(attempt, reason=trouble.detail, cause=trouble.reason)
-        if is_unprovoked:
-            reason = "an invariant was violated before any input"
-            return replace(attempt, reason=reason, cause=Reason.UNPROVOKED)
-        if obstacle := self._run.obstacle:
-            return replace(attempt, reason=obstacle.detail, cause=obstacle.reason)
-        if self._drift:  # a load that is too mild to count as trouble can still cause an election
-            cause = Reason.OVERLOADED if strain.usage.is_crowded else Reason.UNPROVOKED
-            return replace(attempt, reason=self._drift, cause=cause)
-        reason = explain_miss(self._plan, gate, seen)
-        return replace(attempt, outcome="missed", reason=reason, is_played_out=self._is_played_out)
+    def facts(self) -> ReplayFacts:
+        """Ends the controller, and gives all that this replay alone can tell."""
+        run = dataclasses.replace(self._run.facts(), has_drifted=bool(self._drift))
+        judging, is_whole = self._testbed.target.judging, self._testbed.options.watches_out_grace
+        return ReplayFacts(
+            run,
+            self._plan.violation,
+            has_inputs=any(cue.number is not None for cue in self._plan.cues),
+            rounds=max(self.rounds, 1),
+            drift=self._drift,
+            departure=explain_miss(self._plan, self._gate, run.violation),
+            passed=self.first_passed,
+            is_played_out=self._is_played_out,
+            is_astray=self._has_failed_while_undoing and not is_whole,
+            judge_may_not_fit=bool(judging and judging.may_not_fit),
+        )
 
-    def _tally(self) -> Tally:
+    def tally(self) -> Tally:
         gate = self._gate
         # What happened in several rounds counts once.
         catches = list(dict.fromkeys(gate.catches))
@@ -301,16 +269,14 @@ class ReplayPlayer(Player):
             failed_inputs=tuple(self._run.summary().failed_inputs[:MAX_LISTED_EDGES]),
         )
 
-    def _as_a_hit(self, attempt: Attempt) -> Attempt:
+    def with_its_timing(self, attempt: Attempt) -> Attempt:
+        """Adds to a hit when its violation came, and which orderings made something wait."""
         seen_s = self._run.violation_seen_s or self._testbed.now_s
         if attempt.violation and attempt.violation.witnesses[0].made_by is not None:
             # Invariants are not checked during a wait, but this harm came with the last change.
             seen_s = min(seen_s, self._testbed.changed_s)
         late_s = round(max(seen_s - self._last_input_s, 0.0), 3)
-        attempt = replace(attempt, outcome="reproduced", late_s=late_s)
-        if self._passed:
-            reason = f"{ON_THE_WAY}: {describe_violation(self._passed[0])}"
-            attempt = replace(attempt, reason=reason)
+        attempt = replace(attempt, late_s=late_s)
         listed = [each for each in self._plan.edges if each.edge.rule != "gap"]
         if len(listed) > MAX_LISTED_EDGES:
             return attempt

@@ -7,6 +7,7 @@ with the one before it goes in with that one, since a stop between them would be
 race.
 """
 
+import dataclasses
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -15,8 +16,8 @@ from typing import Literal
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
+from winnow.replay.judgement import ReplayFacts
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
@@ -24,7 +25,6 @@ from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run
-from winnow.testbed.settling.strain import Strain
 from winnow.trace.events import Trace
 from winnow.trace.targets.target import Target
 
@@ -88,12 +88,8 @@ class _SteppingPlayer(ReplayPlayer):
         super().play_plan(meanwhile)
         self._stop(Stop(self._run, []))
 
-    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
-        attempt = super().judge(attempt, strain)
-        if attempt.outcome != "missed":
-            return attempt
-        reason = f"it was stopped on the way, which may have changed its timing; {attempt.reason}"
-        return replace(attempt, outcome="inconclusive", reason=reason)
+    def facts(self) -> ReplayFacts:
+        return dataclasses.replace(super().facts(), was_stopped=True)
 
     def _wait_for(self, cue: Cue) -> None:
         index = self._gate.next_line

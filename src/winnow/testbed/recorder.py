@@ -14,8 +14,8 @@ from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartErr
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
+from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
-from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
 from winnow.trace.file import encode_trace, parse_trace
@@ -139,10 +139,7 @@ def _record(
         if may_begin_anew and isinstance(lines, list) and run.needs_real_time():
             raise SkippedTooSoonError
         run.require_true_clocks(" (use --real-time)")
-        if options.stands_alone:
-            run.require_a_test(
-                needs_input=not (header.opening or (isinstance(lines, list) and lines))
-            )
+        run.coverage.needs_input = not (header.opening or (isinstance(lines, list) and lines))
         return run.finish(on_verdict=on_verdict), played
 
 
