@@ -1,6 +1,8 @@
 """The processor's counter and the kernel's TCP timers, which know nothing of skipped time."""
 
 import subprocess
+import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -156,3 +158,24 @@ def test_a_process_that_is_said_to_read_no_ages_from_tcp_info_leaves_time_skippi
     bench.python(f"{_CONNECTED}time.sleep(100)\ncaller.getsockopt(IPPROTO_TCP, TCP_INFO, 256)")
     assert bench.clock.is_skipping
     assert not bench.clock.has_misled
+
+
+@pytest.mark.parametrize(
+    ("making", "shows"),
+    [
+        ("it.bind('')", False),  # as etcd does, for journald
+        ("it.bind('own')", True),
+        ("open('../outside', 'w')", True),
+        ("open('own', 'w'); open('/dev/null', 'w'); open('/etc/hosts')", False),
+    ],
+)
+def test_skipping_can_show_only_through_what_another_program_can_answer(
+    tmp_path: Path, making: str, shows: bool
+) -> None:
+    (own := tmp_path / "run").mkdir()
+    code = f"""import os, socket, time; os.chdir("{own}")
+it = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); {making}; time.sleep(10)"""
+    with closing(Bench()) as bench:
+        bench.clock.start(notes_opened_files=True)
+        bench.finish(bench.start(sys.executable, "-c", code))
+        assert bool(bench.clock.why_time_shows([own])) == shows

@@ -243,14 +243,17 @@ static enum verdict judge_timed(int copy)
     return is_timing ? AWAITS_THE_KERNEL : TO_BE_WATCHED;
 }
 
-/* Datagrams on a local socket are mostly for the system's log. Only one with a name gets answers. */
+/* Datagrams on a local socket are mostly for the system's log. Only one with a name gets answers,
+ * and Go's library for journald gives an abstract one to a socket that it never connects. */
 static enum verdict judge_local(int copy)
 {
     struct ucred peer = {0};
     if (option(copy, SO_TYPE) == SOCK_DGRAM) {
-        struct sockaddr_un own;
+        struct sockaddr_un own = {0}, other;
         socklen_t size = sizeof own;
-        if (!getsockname(copy, (struct sockaddr *)&own, &size) && size > sizeof own.sun_family)
+        getsockname(copy, (struct sockaddr *)&own, &size);
+        bool is_connected = !getpeername(copy, (struct sockaddr *)&other, &(socklen_t){sizeof other});
+        if (own.sun_path[0] || (size > sizeof own.sun_family && is_connected))
             gaps |= DATAGRAMS_MAY_LEAVE;
         return OF_NO_CONCERN;
     }
