@@ -12,4 +12,4 @@
 
 The fault check had used those 30 s to read through a coordinator from the last store alive. It now asks that store itself, for the same traces and with the same patience.
 
-**Test.** `tests/farm/frontend/api/test_intruders.py::test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_its_state`.
+**Test.** `tests/farm/frontend/api/test_intruders.py::test_a_coordinator_that_is_cut_off_soon_hands_out_no_trace_but_still_shows_the_outage`.

@@ -61,7 +61,10 @@ async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: 
     `keeps_secrets` is the operator's word that nothing has been revoked since the backup.
     """
     present = await _read_the_farm(access, backup)
-    is_in_doubt = _has_the_secrets_of(source, access) and not present.has_every_revocation
+    has_writes = backup.head is not None and backup.head.version > 0
+    is_in_doubt = (
+        has_writes and _has_the_secrets_of(source, access) and not present.has_every_revocation
+    )
     if is_in_doubt and not keeps_secrets:
         raise BadInputError(
             "the ledger was not restored: this farm has lost its own, so a token or a key that was"
@@ -127,7 +130,7 @@ def _has_a_past_in_common(farm: Copy, backup: Copy) -> bool:
     """False for a ledger that was begun anew on empty disks. Each append has a random id."""
     oldest = [found for copy in (farm, backup) if (found := _first_append(copy, EMPTY))]
     if len(oldest) < 2:
-        return True  # an empty backup brings nothing back
+        return False
     # Appends are dropped as they are superseded, so the oldest of the later copy is in both.
     version, _ = max(oldest)
     return _first_append(farm, version - 1) == _first_append(backup, version - 1)

@@ -28,6 +28,7 @@ from winnow.diagnosis.record import Diagnosis, digest
 from winnow.farm.bugs.records import BugEdit, FixCheck
 from winnow.farm.client import Client
 from winnow.farm.model.jobs import Job
+from winnow.farm.records.tokens import FRESH_S
 from winnow.report.page.explanation import explain
 from winnow.trace.file import parse_trace
 
@@ -297,21 +298,26 @@ def test_a_jobs_page_follows_it_and_says_when_it_cannot(farm: Served, contents: 
 
         farm.storage.faults.cut_off = True
         expect(page.locator("#stale")).to_be_visible(timeout=PATIENCE_MS)
+        time.sleep(FRESH_S)  # until the sign-in must be confirmed again
         page.click("nav >> text=Farm")
-        expect(page.locator("#shares")).to_be_visible()
+        expect(page.get_by_role("alert")).to_contain_text("stores cannot be reached")
 
 
-def test_prometheus_can_read_the_metrics_even_with_no_quorum(farm: Served) -> None:
-    for is_cut_off in (False, True):
-        farm.storage.faults.cut_off = is_cut_off
-        text = httpx.get(f"{farm.url}/metrics", headers={"Authorization": "Bearer r"}).text
-        values = {
+def test_prometheus_can_read_the_metrics_and_those_of_an_outage(farm: Served) -> None:
+    def values_at(path: str, **headers: str) -> dict[tuple[str, ...], float]:
+        text = httpx.get(farm.url + path, headers=headers).text
+        return {
             (sample.name, *sample.labels.values()): sample.value
             for family in text_string_to_metric_families(text)
             for sample in family.samples
         }
-        assert (values["winnow_jobs", "done"], values["winnow_bugs", "new"]) == (4, 2)
-        assert {("winnow_reproduction_ratio",), ("winnow_inconclusive_ratio",)} <= values.keys()
+
+    values = values_at("/metrics", Authorization="Bearer r")
+    assert (values["winnow_jobs", "done"], values["winnow_bugs", "new"]) == (4, 2)
+    assert {("winnow_reproduction_ratio",), ("winnow_inconclusive_ratio",)} <= values.keys()
+    assert values["winnow_accepting",] == 1
+    farm.storage.faults.cut_off = True
+    assert values_at("/health?as_metrics=true")["winnow_accepting",] == 0
 
 
 def test_a_night_that_never_ran_does_not_look_like_a_clean_one() -> None:
