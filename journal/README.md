@@ -50,6 +50,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A first try on Redis](a-first-try-on-redis.md)
 - [Sameness by the mistake](sameness-by-the-mistake.md)
 - [Faults by their part](faults-by-their-part.md)
+- [What an accident leaves in the store](mishaps-in-the-store.md)
 - [gRPC messages](grpc-messages.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Entries by experiment](entries-by-experiment.md)

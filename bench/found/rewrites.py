@@ -19,13 +19,11 @@ from msgspec.structs import replace
 
 from bench.found.records import Fuzzed, failures_in, load, save
 from bench.found.running import run_all
-from bench.found.subjects import SUBJECTS, UNKNOWN
+from bench.found.subjects import ALL_BUGS_ON, SUBJECTS, UNKNOWN
 from bench.found.tables import print_table
-from winnow.diagnosis.diagnose import diagnose
-from winnow.diagnosis.record import may_be_a_new_bug
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.outline import outline_of
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import ANOTHER_BUG, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
 from winnow.trace.file import read_trace
@@ -44,11 +42,11 @@ class Tried(Struct, frozen=True):
 
     @property
     def counts(self) -> bool:
-        return self.outcome == "reproduced" and not self.difference
+        return self.outcome == "reproduced"
 
     @property
     def counts_by_place(self) -> bool:
-        return self.outcome == "reproduced" and not self.is_elsewhere
+        return (self.counts or bool(self.difference)) and not self.is_elsewhere
 
 
 def main() -> None:
@@ -91,7 +89,9 @@ def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Pat
     if tried is None:
         with tempfile.TemporaryDirectory() as scratch:
             notes = Path(scratch, "notes")
-            replayer = Replayer(read_trace(trace), options=Options(env=subject.noting(notes)))
+            replayer = Replayer(
+                read_trace(trace), options=Options(env=ALL_BUGS_ON | subject.noting(notes))
+            )
             attempt = replayer.attempt(body, log)
             seen = attempt.violation or attempt.doubted_violation
             harm, bug = "", UNKNOWN
@@ -99,8 +99,7 @@ def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Pat
                 harm = f"{seen.invariant} {seen.witnesses[0].kind} {seen.witnesses[0].place}"
                 bug = subject.culprit(failure.seed, seen.invariant, notes)
         events, core_s = len(body.inputs) + attempt.orderings, round(attempt.cpu_s, 1)
-        then, now = attempt.diagnosis and diagnose(read_trace(trace)), attempt.diagnosis
-        differs = may_be_a_new_bug(then, now) if then and now else ""
+        differs = attempt.reason if attempt.reason.startswith(ANOTHER_BUG) else ""
         tried = Tried(
             failure,
             name,

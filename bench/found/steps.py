@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
-from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
+from bench.found.subjects import ALL_BUGS_ON, EVERY_BUG, SUBJECTS, UNKNOWN
 
 FURTHER_REPLAYS = 20
 EXPORT_RUNS = 5
@@ -60,8 +60,10 @@ class Bench:
             target = subject.write_target(Path(scratch) / "target", seed)
             notes = Path(scratch) / "notes"
             size = ("--topology", subject.topology, "--events", subject.events)
+            weights = (word for each in subject.weights for word in ("--weight", each))
+            env = subject.noting(notes) | subject.fuzzing(seed)
             answer = self._ask(
-                "fuzz", target, *size, "--seed", seed, "-o", trace, env=subject.noting(notes)
+                "fuzz", target, *size, *weights, "--seed", seed, "-o", trace, env=env
             )
             violation = answer.fields["violation"]
             invariant = violation and violation["invariant"]
@@ -217,9 +219,8 @@ class Bench:
             program = (sys.executable, "-m", "bench.found.without", self.without)
         command = [str(word) for word in (*(program or [self.winnow]), *words, "--json")]
         began_s, began_core_s = time.monotonic(), _children_core_s()
-        run = subprocess.run(
-            command, capture_output=True, text=True, env=os.environ | (env or {}), check=False
-        )
+        env = os.environ | ALL_BUGS_ON | (env or {})
+        run = subprocess.run(command, capture_output=True, text=True, env=env, check=False)
         if run.returncode not in _ANSWERS or not run.stdout:
             raise CommandFailedError(f"{' '.join(command)}: {run.returncode}\n{run.stderr[-1500:]}")
         seconds, core_s = time.monotonic() - began_s, _children_core_s() - began_core_s

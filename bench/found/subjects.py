@@ -6,7 +6,7 @@ import shutil
 import tomllib
 from collections import Counter
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from bench.corpus.catalogue import BUGS as KESTREL_BUGS
@@ -35,10 +35,19 @@ class Subject:
     topology: str
     events: int  # at most, in one run of the fuzzer
     bugs: dict[str, PlantedBug] = field(default_factory=dict)
+    weights: tuple[str, ...] = ()  # for the fuzzer, as in "drop=12"
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
         """The build that this seed is fuzzed on, perhaps with one bug or EVERY_BUG switched off."""
         return TARGETS / self.target_file
+
+    def write_alone(self, folder: Path, seed: int, bug: str) -> Path:
+        """The build that has no other planted bug than this one."""
+        return self.write_target(folder, seed)
+
+    def fuzzing(self, seed: int) -> dict[str, str]:
+        """What the fuzzer adds to the controller's environment."""
+        return {}
 
     def noting(self, notes: Path) -> dict[str, str]:
         """The environment in which the controller notes its bugs in this file."""
@@ -58,17 +67,30 @@ class NotingSubject(Subject):
     """Has all its bugs on at once, in PREFIX_BUGS, and notes in PREFIX_NOTES which fired."""
 
     prefix: str = ""
+    # Common bugs end a run before a rare one strikes. These are off while it is fuzzed, and on in
+    # every replay. The trace then leaves the choice of bugs to the environment.
+    found_without: tuple[str, ...] = ()
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
-        original = TARGETS / self.target_file
-        if without is None:
-            return original
+        if without is not None:
+            return self._with(folder, [it for it in self.bugs if without not in (it, EVERY_BUG)])
+        return self._with(folder, None) if self.found_without else TARGETS / self.target_file
+
+    def write_alone(self, folder: Path, seed: int, bug: str) -> Path:
+        return self._with(folder, [bug])
+
+    def _with(self, folder: Path, bugs: list[str] | None) -> Path:
+        original, variable = TARGETS / self.target_file, f"{self.prefix}_BUGS"
         shutil.copytree(original.parent, folder, dirs_exist_ok=True)
-        others = ",".join(bug for bug in self.bugs if without not in (bug, EVERY_BUG))
-        variable = f"{self.prefix}_BUGS"
-        text = re.sub(f'{variable} = "all"', f'{variable} = "{others}"', original.read_text())
-        (folder / original.name).write_text(text)
+        setting = "" if bugs is None else f'{variable} = "{",".join(bugs)}"'
+        (folder / original.name).write_text(
+            re.sub(f'{variable} = "all"', setting, original.read_text())
+        )
         return folder / original.name
+
+    def fuzzing(self, seed: int) -> dict[str, str]:
+        left = (bug for bug in self.bugs if bug not in self.found_without)
+        return {f"{self.prefix}_BUGS": ",".join(left)}
 
     def noting(self, notes: Path) -> dict[str, str]:
         return {f"{self.prefix}_NOTES": str(notes)}
@@ -180,19 +202,39 @@ _GANNET = {
     for name, fields in tomllib.loads((TARGETS / "gannet" / "bugs.toml").read_text()).items()
 }
 
+_ALL_OF_OSPREY = NotingSubject(
+    "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, prefix="OSPREY"
+)
+_ALL_OF_GANNET = NotingSubject(
+    "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, prefix="GANNET"
+)
+# The environment of every replay.
+ALL_BUGS_ON = {"OSPREY_BUGS": "all", "GANNET_BUGS": "all"}
+
 SUBJECTS: dict[str, Subject] = {
     "kestrel16": NotingSubject(
-        "sample", "kestrel/buggy.toml", "fat-tree:16", 200_000, _KESTREL, "KESTREL"
+        "sample", "kestrel/buggy.toml", "fat-tree:16", 200_000, _KESTREL, prefix="KESTREL"
     ),
     "kestrel400": NotingSubject(
-        "sample", "kestrel/buggy.toml", "fat-tree:400", 200_000, _KESTREL, "KESTREL"
+        "sample", "kestrel/buggy.toml", "fat-tree:400", 200_000, _KESTREL, prefix="KESTREL"
     ),
     "heron": Heron("sample", "heron/heron.toml", "fat-tree:16", 60_000, _HERON),
-    "osprey": NotingSubject(
-        "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, "OSPREY"
+    "osprey": _ALL_OF_OSPREY,
+    "osprey-rare": replace(
+        _ALL_OF_OSPREY,
+        found_without=("late-watch", "inherited-key", "early-repair"),
+        weights=("host-move=30", "controller-crash=0.5"),
     ),
-    "gannet": NotingSubject(
-        "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, "GANNET"
+    "gannet": _ALL_OF_GANNET,
+    "gannet-rare": replace(
+        _ALL_OF_GANNET,
+        found_without=("unsent-delete", "watch-gap", "listed-then-gone"),
+        weights=("switch-down=12", "channel-down=8", "link-down=4", "host-move=2", "drop=12"),
+    ),
+    "gannet-crash": replace(
+        _ALL_OF_GANNET,
+        found_without=("unsent-delete", "watch-gap"),
+        weights=("switch-down=12", "channel-reset=3", "drop=12"),
     ),
     "plover": Plover("real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),

@@ -1,6 +1,7 @@
 """What luck can and cannot do to the result of a planted bug."""
 
-from dataclasses import replace
+import random
+from dataclasses import dataclass, replace
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.minimize.planted import Bug, Run
 from tests.minimize.test_search import planted
 from winnow.minimize.entries import Entry, Started
 from winnow.minimize.search import Search
+from winnow.replay.attempt import Attempt, Subsequence
 
 
 def test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch() -> None:
@@ -54,9 +56,21 @@ def test_eight_misses_do_not_make_an_input_of_a_flaky_bug_needed(seed: int) -> N
     assert ledger.best and ledger.best.inputs == 4
 
 
-@pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
-def test_the_result_of_a_rare_bug_has_no_needless_input() -> None:
-    assert "a needless input" not in flaws_of(89009)[1]
+@dataclass(frozen=True)
+class Unlucky(Bug):
+    """It does not need input 5. But every replay without that input happens to miss."""
+
+    def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
+        needy = Bug(self.inputs, (self.causes[0] | {5},), rate=self.rate)
+        return needy.attempt(subsequence, chance)
+
+
+def test_an_input_that_is_needless_only_by_chance_cannot_be_told_from_a_needed_one() -> None:
+    unlucky = Unlucky(10, (frozenset([2, 7]),), rate=0.7)
+    best = Run(unlucky, 1).until().ledger.best
+    assert best and best.subsequence.inputs == (2, 5, 7)
+    assert best == Run(Bug(10, (frozenset([2, 5, 7]),), rate=0.7), 1).until().ledger.best
+    assert unlucky.true_rate(Subsequence((2, 7))) == 0.7
 
 
 @pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)

@@ -13,7 +13,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
-from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Extra, Subsequence
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
 from winnow.replay.history import Habits, History, PlayedLine, Wave
 from winnow.report.story import claim_in_words
 from winnow.trace.scenarios.lines import Line, Selector
@@ -172,13 +172,6 @@ def test_a_result_that_its_scene_contradicts_states_its_doubt(hits: int) -> None
     assert "may be another bug" in guard.doubt(lead)
 
 
-@pytest.mark.xfail(reason="nothing that is seen from outside tells the two bugs apart", strict=True)
-def test_a_search_does_not_slip_in_silence_to_a_bug_with_the_same_diagnosis() -> None:
-    bug = Flapping(60, (TIMER, RACE), mistakes=(BY_A_TIMER, BY_A_TIMER), recorded=BY_A_TIMER)
-    best = result_of(Run(bug, 1))
-    assert best.subsequence.inputs == FLAPS or best.doubt
-
-
 def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like_one() -> None:
     """The race is another bug than the first controller's recorded one, and the second's only one.
     Every replay of the two ends alike, so they get the same result.
@@ -195,17 +188,9 @@ def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like
     assert "two bugs may look alike" in claim and "the original trace too" in claim
 
 
-def test_a_fault_that_the_search_added_gets_no_benefit_of_the_doubt() -> None:
-    recorded = replace(BY_A_RACE, upsets=("session left",))
-    guard = SlipGuard(Flapping(60, (RACE,), recorded=recorded).outline(), lambda scene: scene)
-    reset = Extra(FLAPS[-1], Line("channel-reset", replica=0))
-
-    def is_refused(candidate: Subsequence, upset: str) -> bool:
-        seen = replace(recorded, upsets=(upset,))
-        attempt = Attempt("reproduced", candidate.identity(), diagnosis=seen)
-        guard.record(candidate, attempt)
-        return guard.is_another_bug(attempt)
-
-    assert not is_refused(Subsequence(FLAPS), "watch broke") and guard.doubt(Subsequence(FLAPS))
-    assert is_refused(Subsequence(FLAPS, extras=(reset,)), "watch broke")
-    assert not is_refused(Subsequence(FLAPS[1:], extras=(reset,)), "session left")
+def test_a_hit_with_the_recorded_mishap_is_not_doubted_for_its_diagnosis() -> None:
+    guard = SlipGuard(Flapping(60, (RACE,), recorded=BY_A_TIMER).outline(), lambda scene: scene)
+    for lead, has_it in ((Subsequence(FLAPS), False), (Subsequence(FLAPS[1:]), True)):
+        hit = Attempt("reproduced", lead.identity(), diagnosis=BY_A_RACE)
+        guard.record(lead, replace(hit, has_recorded_mishap=has_it))
+        assert bool(guard.doubt(lead)) != has_it

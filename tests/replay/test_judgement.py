@@ -73,6 +73,7 @@ def test_other_programs_excuse_a_busy_controller_but_no_endless_loop(
         (facts_of(SOUGHT), {"excess": "two crashes"}, "missed", None),
         (facts_of(SOUGHT), {"has_new_race": True}, "missed", None),
         (facts_of(SOUGHT), {"has_new_race": True, "is_long": True}, "reproduced", SOUGHT),
+        (facts_of(SOUGHT), {"other_bug": "another cause"}, "missed", SOUGHT),
         (facts_of(SOUGHT), {"judge_may_not_fit": True}, "inconclusive", SOUGHT),
         (facts_of(), {"was_stopped": True}, "inconclusive", None),
     ],

@@ -78,3 +78,11 @@ def test_a_kind_in_json_is_named_as_its_protocol_names_it() -> None:
     dialect = learn_dialect(messages, is_framed=True)
     names = {kind_of(each, dialect).name for each in messages}
     assert names == {"append_request", "append_reply", "vote_request", "echo"}
+
+
+def test_a_greeting_that_looks_like_a_ping_does_not_hide_the_kinds_of_the_calls() -> None:
+    body, route = struct.pack("!iii", 0, 11, 0), MessageRoute("port", "one", "other", 1, False)
+    greeting = Message(0, ~0, ~1, struct.pack("!I", 12) + body, NO_CAUSE, Fate.DELIVERED, route)
+    calls = [message for _, message in _stream(numbered_calls, 0, 1)]
+    dialect = learn_dialect([*calls, greeting], is_framed=True)
+    assert len({kind_of(each, dialect).name for each in calls}) == 4

@@ -66,17 +66,11 @@ def test_a_move_that_the_tables_did_not_report_is_neither_a_heard_one_nor_a_repl
     assert "sent the controller no word" in "\n".join(describe_evidence(witness))
 
 
-_TAKEN_FOR_A_RACE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a replica that stays silent may be busy"
-)
-
-
-@pytest.mark.parametrize("kind", ["no-entry", pytest.param("empty-port", marks=_TAKEN_FOR_A_RACE)])
+@pytest.mark.parametrize("kind", ["no-entry", "empty-port"])
 def test_two_moves_that_a_controller_reads_and_ignores_show_the_bug_that_8c64a323_recorded(
     kind: str, tmp_path: Path
 ) -> None:
     onward = MOVE | {"switch": 2, "port": 5, "wait": 0.3}
     seen = harm(tmp_path, kind, MOVE, onward, code=FIXED_ROUTES + REPORTS_ARP)
     stored = replace(seen, witnesses=(replace(seen.witnesses[0], is_unheard=False),))
-    if not same_violation(stored, seen):
-        pytest.fail("the moves were taken for a race")
+    assert same_violation(stored, seen)

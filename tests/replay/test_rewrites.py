@@ -103,14 +103,17 @@ class Story:
         self._records.append(change)
         return self
 
+    def trace_of(self, invariant: str, witness: Witness) -> Trace:
+        header = events.Header("0" * 32, "fuzz", 0, self._target, load_topology("leaf-spine:4"))
+        violation = Violation(invariant, (witness,), self._inputs - 1)
+        summary = events.Summary(0, self._inputs, self._now_us / 1e6, 1.0, 0.02, violation)
+        return Trace(header, self.do(SETTLE)._records, summary)
+
     def ending_in(
         self, invariant: str, witness: Witness, disputed: str = ""
     ) -> dict[str, list[Line]]:
         """The scenario of the first form of each rule that applies, less its plain settles."""
-        header = events.Header("0" * 32, "fuzz", 0, self._target, load_topology("leaf-spine:4"))
-        violation = Violation(invariant, (witness,), self._inputs - 1)
-        summary = events.Summary(0, self._inputs, self._now_us / 1e6, 1.0, 0.02, violation)
-        trace = Trace(header, self.do(SETTLE)._records, summary)
+        trace = self.trace_of(invariant, witness)
         planner = Planner(trace, study_of(trace, self._target.fingerprints))
         diagnosis = diagnose(trace)
         assert diagnosis
@@ -170,66 +173,6 @@ def test_a_fault_that_the_target_does_not_claim_to_survive_is_never_added() -> N
 LOST, BACK = (Line(do, switch=3, replica=1, id=do) for do in ("channel-down", "channel-up"))
 
 
-def test_a_lost_channel_whose_call_broke_becomes_a_reset_at_the_switchs_master() -> None:
-    story = with_shares().do(LOST, BACK, RESET).call_anew(1)
-    news, reset = story.ending_in(*NO_MASTER)["lost-requests"]
-    assert news == Line("channel-reset", switch=3, replica=0, id="channel-down")
-    assert (reset.replica, reset.channel, reset.wait_s) == (0, "sql", MOMENT_S)
-    assert reset.orderings[0].then == Selector(sender=0, channel="sql", sender_process="agent")
-    assert story.plans["lost-requests"].part == Part(0, master_of=3)
-
-
-def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_calls() -> None:
-    for lines in ((LOST, BACK), (LOST, SETTLE, BACK)):
-        story = with_shares().do(*lines).call(1, "create node").do(RESET)
-        forms = story.call_anew(1).ending_in(*NO_MASTER)
-        assert {sum(line.channel == "sql" for line in form) for form in forms.values()} == {1}
-
-
-@pytest.mark.parametrize(("quiet_s", "loses_requests"), [(2.0, False), (0.0, True)])
-def test_no_request_is_lost_if_only_a_subscription_broke(
-    quiet_s: float, loses_requests: bool
-) -> None:
-    story = with_shares().call(1, "watch").wait(quiet_s).do(LOST, BACK)
-    forms = story.dropping_what_is_sent_to(1).ending_in(*NO_MASTER)
-    assert "deaf-rival" in forms and ("lost-requests" in forms) == loses_requests
-
-
-def test_no_answer_is_lost_at_a_recovery_unless_the_recording_lost_one_there_and_only_there() -> (
-    None
-):
-    def forms(story: Story, answer: str) -> dict[str, list[Line]]:
-        story.do(LOST, SETTLE, BACK).call(1, "create node", answer).do(RESET)
-        return story.call_anew(1).ending_in(*NO_MASTER)
-
-    assert "lost-answers" in forms(with_shares(), "")
-    assert not forms(with_shares(), "done")
-    assert not forms(with_shares().do(LOST, BACK, RESET).call_anew(2).do(SETTLE), "")
-
-
-def test_a_greeting_that_is_repeated_is_no_request_that_was_made_twice() -> None:
-    story = with_shares().do(LOST, BACK, RESET).call_anew(1).wait(0.5).call_anew(1)
-    assert "lost-requests" in story.ending_in(*NO_MASTER)
-
-
-def test_an_accident_is_not_forced_if_its_replica_has_since_been_master_or_been_killed() -> None:
-    def after_an_accident() -> Story:
-        return with_shares().do(LOST, BACK, RESET).call_anew(1).do(SETTLE)
-
-    assert after_an_accident().grant(s3=2).ending_in(*NO_MASTER)
-    assert not after_an_accident().grant(s3=2).grant(s3=1).ending_in(*NO_MASTER)
-    assert not after_an_accident().do(KILL).ending_in(*NO_MASTER)
-
-
-def test_a_request_that_was_given_up_arrives_twice_and_no_connection_is_broken() -> None:
-    story = with_shares().do(LOST, SETTLE, BACK, Line("partition", replica=1)).call(1, "put key")
-    forms = story.wait(0.5).call(1, "put key", connection=1).ending_in(*NO_MASTER)
-    assert set(forms) == {"overtaken-by-a-retry"}
-    down, up, end = forms["overtaken-by-a-retry"]
-    assert (down.do, up.do, up.switch) == ("switch-down", "switch-up", 3)
-    assert end.wait_s > 0.5 and "put" in str(end.orderings[0].then)
-
-
 def test_rivals_lose_a_switch_while_the_last_kind_of_request_of_the_first_is_held() -> None:
     story = with_shares().do(LOST, BACK).call(1, "list queue", "ok").do(replace(LOST, replica=2))
     forms = story.call(1, "watch node", "ok").ending_in(*NO_MASTER)
@@ -256,6 +199,25 @@ def test_the_request_that_a_starting_replica_died_of_is_held_by_its_text() -> No
     assert (start.do, news.after) == ("controller-start", hold.selector)
 
 
+def test_a_replica_that_died_after_it_reconnected_is_reset_and_the_keys_switch_fails() -> None:
+    story = with_shares().do(LOST, BACK, RESET).call(1, "get /ports/3", connection=1)
+    crash = Witness("status 1", "KeyError", "replica 1 exited: KeyError: /ports/3")
+    hold, reset, news, *_ = story.ending_in("crash", crash)["overtaken-at-a-reconnection"]
+    assert hold.selector and hold.selector.contains == "/ports/3"
+    assert (reset.replica, reset.channel) == (1, "sql")
+    assert (news.do, news.switch, news.after) == ("switch-down", 3, hold.selector)
+    assert story.plans["overtaken-at-a-reconnection"].part == Part(2, master_of=3)
+
+
+@pytest.mark.parametrize(("apart_s", "is_offered"), [(0.0, True), (1.0, False)])
+def test_rivals_overtake_a_replica_only_if_their_calls_for_the_switch_were_mixed(
+    apart_s: float, is_offered: bool
+) -> None:
+    story = with_shares().do(DOWN).call(1, "watch /queue/3", "ok").wait(apart_s)
+    forms = story.call(2, "delete /queue/3", "ok").ending_in(*NO_MASTER)
+    assert ("overtaken-by-rivals" in forms) == is_offered
+
+
 def test_a_leader_gives_up_the_reporting_switches_and_then_misses_the_announcement() -> None:
     story = with_shares().call(0, "read", "found").do(DOWN).call(2, "", "changed key").do(RESET)
     *aside, _, news, reset = story.call_anew(1).ending_in(*DEAD_LINK)["deaf-leader"]
@@ -279,14 +241,6 @@ def test_no_settle_lets_a_lease_end_between_the_kill_and_the_start_of_a_quick_re
     assert (kill.do, start.id) == (KILL.do, "back")
 
 
-def test_a_request_that_was_made_twice_long_ago_is_forced_if_nothing_else_explains_the_harm() -> (
-    None
-):
-    story = with_shares().call(1, "put key").wait(0.5).call(1, "put key", connection=1)
-    assert set(story.do(SETTLE, DOWN).ending_in(*NO_MASTER)) == {"overtaken-by-a-retry"}
-    assert not story.grant(s3=2).grant(s3=1).ending_in(*NO_MASTER)
-
-
 def test_a_change_that_met_an_election_comes_inside_a_pause_of_the_leader() -> None:
     slow = Line("channel-slow", replica=0, delay_s=1)
     story = Story().do(SETTLE, DOWN, slow, Line("channel-restore", replica=0, wait_s=2))
@@ -302,6 +256,12 @@ def test_the_last_question_of_a_crashed_replica_is_held_while_the_news_comes() -
     _, hold, reboot, news, settle = story.ending_in(*CRASH)["unanswered-question"]
     assert hold.selector == news.after == Selector(4, "to-switch", "BARRIER_REQUEST")
     assert (reboot.do, news.id, settle.wait_s) == ("switch-up", "news", MOMENT_S)
+
+
+def test_the_question_is_held_at_another_switch_if_all_news_was_of_its_own() -> None:
+    story = Story().do(SETTLE, DOWN).send(~0, 1, message(TYPE_NUMBERS["BARRIER_REQUEST"]))
+    _, hold, _, news, _ = story.ending_in(*CRASH)["unanswered-question"]
+    assert hold.selector and (hold.selector.switch, news.id) == (2, "news")
 
 
 def test_an_operation_stays_unfinished_until_the_input_that_interrupted_it_is_done() -> None:

@@ -16,8 +16,9 @@ faults around them, at the recorded pace.
    reproducing the bug.
 3. Until then such a replay counts, since it is a true failure. If it becomes the result, that
    result says that it may be of another bug.
-4. But one that has faults which the search has added gets no such benefit of the doubt. Those are
-   strong enough to set off bugs that the recording never met.
+
+This is for cuts of the recorded inputs. A replay with other inputs, or with mishaps in its calls to
+a store, has been judged before it gets here (replay/recorded_bug.py).
 """
 
 from collections import Counter, defaultdict
@@ -27,7 +28,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from winnow.diagnosis.pattern import usual_diagnosis
-from winnow.diagnosis.record import Diagnosis, difference, may_be_a_new_bug
+from winnow.diagnosis.record import Diagnosis, difference
 from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.clues.pacing import Pacing, with_time_at_the_end
 from winnow.minimize.outline import Outline
@@ -68,7 +69,11 @@ class SlipGuard:
         self._tries[subsequence] += 1
         if subsequence in self._scenes[-1:] and attempt.history and not self._aimed:
             self._aimed = _aimed_at_each_window(subsequence, attempt.history, self._last_change)
-        if attempt.outcome == "reproduced" and attempt.diagnosis is not None:
+        if (
+            attempt.outcome == "reproduced"
+            and attempt.diagnosis
+            and not attempt.has_recorded_mishap
+        ):
             self._hits[subsequence].append(attempt.diagnosis)
             self._subsequences[attempt.subsequence] = subsequence
             self.version += not self._difference(attempt.diagnosis)
@@ -81,10 +86,7 @@ class SlipGuard:
         """
         subsequence = self._subsequences.get(attempt.subsequence)
         seen = self._diagnosis_of(subsequence) if subsequence else None
-        if attempt.outcome != "reproduced" or subsequence is None or seen is None:
-            return False
-        is_forced = subsequence.extras and self._recorded and may_be_a_new_bug(self._recorded, seen)
-        return self._is_refuted(seen) or bool(is_forced)
+        return attempt.outcome == "reproduced" and seen is not None and self._is_refuted(seen)
 
     def experiment(self, lead: Subsequence) -> Subsequence | None:
         """Returns a trace whose replay would help to tell whether `lead` shows the recorded bug or

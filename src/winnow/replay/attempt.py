@@ -88,6 +88,11 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
         """
         return Line("settle", only=self.switches or (), starts=self.starts)
 
+    @property
+    def is_forced(self) -> bool:
+        """Whether it has inputs that the recording lacks. A move to another port is none."""
+        return bool(self.extras) or any(line.do != "host-move" for _, line in self.rewrites)
+
     def identity(self, stored: Mapping[str, object] | None = None) -> str:
         """A hash of this shortened trace, under which the search records its replays and its
         verdict.
@@ -165,6 +170,7 @@ class Phases(Struct, frozen=True):
     teardown_s: float
 
 
+ANOTHER_BUG = "it is another bug with the same violation"
 ON_THE_WAY = "on the way, another violation came"
 RACED = "two moves of a host raced, which no controller can put in order"
 
@@ -206,6 +212,7 @@ class Attempt(Struct, frozen=True):
     # How many rounds it began. Any violation came in the last, or as the one before was undone.
     rounds: int = 1
     undoing: int = 0  # how many inputs it takes to undo a round
+    has_recorded_mishap: bool = False  # of a hit. That says more than its diagnosis does
     # Stored replays may have these two in place of `cause`. They are unset once decoded.
     _old_blame: bool | UnsetType = msgspec.field(default=UNSET, name="is_controllers_doing")
     _old_flood: bool | UnsetType = msgspec.field(default=UNSET, name="has_flooded")

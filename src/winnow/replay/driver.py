@@ -27,6 +27,7 @@ from winnow.replay.judgement import ReplayFacts, judge_replay
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.replay.playing import MOST_INPUTS_OF_A_SHORT_TRACE, ReplayPlayer
 from winnow.replay.proposals import history_of
+from winnow.replay.recorded_bug import RecordedBug
 from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
@@ -121,6 +122,7 @@ class Replayer:
         self._mistake = RecordedMistake(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
+        self._bug = RecordedBug(trace, self.planner.fingerprinter, self._mistake.diagnose)
         violation, remarks = trace.summary.violation, None
         if violation and violation.invariant == "crash":
             numbers = self.planner.numbers
@@ -313,13 +315,19 @@ class Replayer:
             run.end_with(alike)
             played = replace(played, summary=run.summary())
         facts = dataclasses.replace(player.facts(), must_upgrade=self._must_upgrade)
+        diagnosis = diagnose(played) if facts.shows_the_sought else None
+        has_the_mishap = unmade.has_recorded_mishap
         if asked:
             facts = self._with_what_its_cuts_did(facts, asked, played, run.raced_hosts)
             facts = dataclasses.replace(facts, needs_every_round=real_time)
+        if asked and facts.shows_the_sought:
+            other_bug, has_the_mishap = self._bug.likeness_of(played, diagnosis, asked.is_forced)
+            facts = dataclasses.replace(facts, other_bug=other_bug)
         attempt = judge_replay(replace(unmade, tally=player.tally()), facts)
         if attempt.outcome != "reproduced":
             return attempt
-        return player.with_its_timing(replace(attempt, diagnosis=diagnose(played)))
+        attempt = replace(attempt, diagnosis=diagnosis, has_recorded_mishap=has_the_mishap)
+        return player.with_its_timing(attempt)
 
     def _with_what_its_cuts_did(
         self, facts: ReplayFacts, asked: Subsequence, played: Trace, raced_hosts: set[str]

@@ -28,7 +28,7 @@ Diagnosing = Callable[[], Diagnosis | None]
 class RecordedMistake:
     def __init__(self, recording: Trace) -> None:
         self._violation = recording.summary.violation
-        self._diagnose = cache(partial(diagnose, recording))
+        self.diagnose = cache(partial(diagnose, recording))
 
     def shown_elsewhere(self, run: Trace) -> Violation | None:
         """Returns the run's violation with that note, if it is the recorded mistake with another
@@ -38,7 +38,7 @@ class RecordedMistake:
         if not (recorded and seen) or same_violation(recorded, seen):
             return None
         # Stored results may also rest on the same missed news, which two bugs can share.
-        then = _shows_the_mistake(recorded, self._diagnose, run) and self._diagnose()
+        then = _shows_the_mistake(recorded, self.diagnose, run) and self.diagnose()
         if not (then and then.disputed):
             return None
         first, *others = seen.witnesses

@@ -6,7 +6,7 @@ The first of these that applies decides:
 2. It is *inconclusive* if Winnow or the machine may have caused what it saw, or if the recorded
    violation stayed away and something may have hidden it.
 3. It has *missed* if it saw no violation or another, or if a search's own cuts made the violation
-   one that no controller could avoid.
+   one that no controller could avoid, or one of another bug.
 4. Otherwise it has *reproduced* the bug.
 
 Say that a search's replay saw the recorded black hole while Winnow was frozen for a second. Rule 2
@@ -17,7 +17,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import ON_THE_WAY, RACED, Attempt
+from winnow.replay.attempt import ANOTHER_BUG, ON_THE_WAY, RACED, Attempt
 from winnow.testbed.judgement import Facts, Judgement, judge
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.sameness import same_violation
@@ -59,6 +59,7 @@ class ReplayFacts:
     excess: str = ""  # what it asks of the controller beyond both its target and the recording
     has_new_race: bool = False  # between two moves of a host, which the recording does not have
     is_long: bool = False  # too long to become a result
+    other_bug: str = ""  # how the cause of its violation differs from the recorded one's
 
     @property
     def shows_the_sought(self) -> bool:
@@ -115,6 +116,8 @@ def _hit_or_miss(attempt: Attempt, facts: ReplayFacts) -> Attempt:
         return replace(miss, violation=seen, reason=facts.departure)
     if facts.has_new_race and not facts.is_long:
         return replace(miss, reason=f"it hit, but {RACED}")
+    if facts.other_bug:  # it keeps its violation, as a finding
+        return replace(miss, violation=seen, reason=f"{ANOTHER_BUG}: {facts.other_bug}")
     taint = RACED if facts.has_new_race else ""
     if facts.passed:
         taint = f"{ON_THE_WAY}: {describe_violation(facts.passed)}"

@@ -114,7 +114,7 @@ def _peer_noun(fingerprint: Selector) -> str:
 
 def _message(noun: str, sender: str | None, receiver: str | None) -> str:
     if sender and "'s " in sender:
-        return f"the {noun} from {sender} to {receiver}"
+        return f"the {noun} from {sender}" + (f" to {receiver}" if receiver else "")
     owner = f"{sender}'s" if sender else "the next"
     return f"{owner} {noun} to {receiver}" if receiver else f"{owner} {noun}"
 

@@ -10,7 +10,8 @@ The same can happen after a recovery. A replica that comes back takes its switch
 move in the middle of that handover is announced to a master that is just stepping down.
 
 And if a host moves on to another switch before its last announcement has been handled, the two may
-be read in either order. The older one then takes the place of the newer.
+be read in either order. The older one then takes the place of the newer, so that explains frames
+which leave by the older one's port, and not those which leave by a port from before both moves.
 
 A move is also unheard if the switch's tables drop the announcement. That may be the bug itself, so
 it is told apart from a move to a switch that has only just connected, or is not connected at all.
@@ -56,6 +57,7 @@ def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
 @dataclass
 class _Announcement:
     switch: int
+    place: str  # the host's new port, as a witness names it
     position: int  # of the move, in the trace
     told: set[int]  # the replicas that were sent the host's ARP
     changes: int  # how many changes the controller had made to the switches by then
@@ -69,14 +71,18 @@ class UnheardMoves:
         self.by_minority: set[str] = set()
         self.unreported: set[str] = set()  # those of `hosts` whose switch's tables were silent
         self.raced: set[str] = set()  # the hosts of which two announcements have ever raced
+        self._overtaken: dict[str, set[str]] = {}  # the places that may have won, for each host
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
         self._disturbed_s: dict[int, float] = {}  # when a switch may have connected, in this burst
 
     def marked(self, witness: Witness) -> Witness:
+        is_at_a_port = witness.place.startswith("port ")
+        overtaken = self._overtaken.items()
+        racing = {host for host, places in overtaken if witness.place in places or not is_at_a_port}
         return with_unheard_moves(
-            witness, self.hosts, self.by_minority, self.unreported, self.raced
+            witness, self.hosts | racing, self.by_minority, self.unreported, self.raced
         )
 
     def note_input(self, line: Line, position: int) -> None:
@@ -97,9 +103,10 @@ class UnheardMoves:
             self.by_minority.discard(line.host)
             self.unreported.discard(line.host)
             earlier = self._in_this_burst.pop(line.host, None)
+            overtaken = self._overtaken.pop(line.host, set())
             if line.switch is not None and self._is_announced_once(line):
                 if earlier and earlier.switch != line.switch and self._may_be_pending(earlier):
-                    self.hosts.add(line.host)
+                    self._overtaken[line.host] = {*overtaken, earlier.place}
                     self.raced.add(line.host)
                 told = self._told_since(position)
                 if not told and self._is_steady(line.switch):
@@ -110,8 +117,9 @@ class UnheardMoves:
                 if any(each.is_hurrying for each in testbed.policy.orders.timers):
                     told = set()
                 is_calm = testbed.is_whole() and not testbed.exchange.holds_any
+                place = f"port {line.switch}:{line.port}"
                 self._in_this_burst[line.host] = _Announcement(
-                    line.switch, position, told, testbed.network.changes, is_calm
+                    line.switch, place, position, told, testbed.network.changes, is_calm
                 )
         # Until the controller has acted on a move, it is lost if the replicas that were told fail.
         for host, each in self._in_this_burst.items():

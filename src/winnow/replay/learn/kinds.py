@@ -215,7 +215,9 @@ def _find_byte_tag(
                 if tag := _find_byte_tag(alike, offset + 1, unlike):
                     further[value] = tag
             tag = ByteTag(offset, min(width, _WIDEST_TAG_BYTES) if others else 1, further)
-            found = {_read_tag(tag, each.body) for each in samples}
+            # What opens a connection may be a greeting, which has anything in that place.
+            openings = {each.connection: each for each in reversed(samples)}
+            found = {_read_tag(tag, it.body) for it in samples if it is not openings[it.connection]}
             is_ambiguous = any(
                 each.body.startswith(text, start)
                 for start, text in filter(None, found)

@@ -1,13 +1,21 @@
 """Lists the rules that put a strong fault in the place of an accident.
 
-To add one, write a function that looks for the accident in a `FailedRun`, and list it here. It must
-offer nothing if the recording lacks that accident, or its fault may set off another bug.
+To add one, write a function that looks for the accident in a `FailedRun`, and list it here. Its
+fault may set off another bug, and replay/recorded_bug.py then keeps that hit out of the result.
 """
 
 from collections.abc import Callable, Iterable
 
 from winnow.diagnosis.record import Diagnosis
-from winnow.replay.rewrites import calls, outages, overtaken, unfinished, views
+from winnow.replay.rewrites import (
+    calls,
+    fatal_call,
+    no_master,
+    outages,
+    overtaken,
+    unfinished,
+    views,
+)
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.events import Trace
@@ -15,20 +23,19 @@ from winnow.trace.scenarios.fairness import fair_faults
 
 
 def _beside_a_store(recording: FailedRun) -> list[Rewrite]:
-    """Each of these accidents can leave a switch with no master, through a bug of its own, and no
-    diagnosis tells those apart. So only the most particular one that the recording has is forced.
-    """
-    rules = overtaken.by_its_own_retry, calls.broken_calls, overtaken.by_rivals
-    of_calls = next((forms for rule in rules if (forms := list(rule(recording)))), [])
-    forms = [*of_calls, *outages.quick_restart(recording)]
-    return forms or [*overtaken.by_an_earlier_retry(recording)]
+    forms = [*overtaken.by_its_own_retry(recording), *calls.broken_calls(recording)]
+    forms += (*no_master.forced_mishaps(recording), *outages.quick_restart(recording))
+    if not any(each.has_stayed for each in recording.mishaps):
+        forms += [*overtaken.by_rivals(recording)] or overtaken.by_rival_calls(recording)
+    return forms
 
 
 # Those that need the most particular accident come first.
 _RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
     views.split_view,
-    overtaken.last_request,
+    fatal_call.quoted_request,
     unfinished.unanswered_question,
+    fatal_call.last_request,
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
     unfinished.unfinished_warmup,
@@ -49,4 +56,7 @@ def rewrites_of(trace: Trace, diagnosis: Diagnosis | None) -> tuple[Rewrite, ...
     offered = dict.fromkeys(rewrite for rule in _RULES for rewrite in rule(recording))
     fair = fair_faults(trace.header.target)
     allowed = (each for each in offered if all(map(fair.allows, each.new_lines)))
+    # Missed news, or any mishap with the hurt switch, shows that an old accident still matters.
+    if any(each.sort == "missed" or recording.has_lost_its_master for each in recording.mishaps):
+        return tuple(allowed)
     return tuple(sorted(allowed, key=lambda each: each.inputs[-1] < recording.recent[-1].number))

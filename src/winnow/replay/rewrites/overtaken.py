@@ -7,7 +7,6 @@ The controller's work on one input takes several calls, and the recording does n
 which two the next input had to fall. So there is a form for each kind of call that was under way.
 """
 
-import re
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -18,32 +17,25 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.replay.graph import Edge
+from winnow.replay.learn.key_names import names, texts_in
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
-from winnow.replay.rewrites.rewrite import Rewrite, after, before
+from winnow.replay.rewrites.rewrite import Rewrite, after
 from winnow.trace.events import Fate, Message, MessageRoute
-from winnow.trace.scenarios.kinds import KINDS
-from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, ReplicaName, Selector
 
-_MOST_KINDS = 4
+_MOST_KINDS, _LAST_CALLS = 4, 30
 _COPIES = 5  # a store may skip a request whose caller has hung up, so two are often too few
 _LOSSES_OF_A_CHANNEL = ("channel-down", "channel-reset")
-_TEXT = re.compile(rb"[!-~]{6,80}")
 
 
 def by_its_own_retry(recording: FailedRun) -> Iterator[Rewrite]:
-    """Has the store get one kind of request several times as the hurt switch reboots, if the last
-    news of that switch led to a request which its caller gave up, and made again.
+    """Has the store get one kind of request several times as the hurt switch reboots, if a replica
+    has doubled a write, and has given a request up and made it again.
     """
-    for news in [*filter(recording.is_about_the_harm, recording.steps)][-1:]:
-        until_s = news.at_s + recording.moment_s + recording.UNDER_WAY_S
-        retries = [each for each in _retries(recording) if news.at_s <= each.first_s <= until_s]
-        yield from _with_retries(recording, news, retries)
-
-
-def by_an_earlier_retry(recording: FailedRun) -> Iterator[Rewrite]:
-    """Does the same if a replica has made any request twice, and has not been master since."""
-    retries = [it for it in _retries(recording) if not recording.is_cleared(it.replica, it.first_s)]
-    return _with_retries(recording, recording.steps[-1], retries)
+    for mishap in [each for each in recording.mishaps if each.sort == "doubled"][:1]:
+        own = (each for each in _retries(recording) if each.replica == mishap.replica)
+        retries = [it for it in own if 0 <= mishap.at_s - it.first_s < recording.grace_s]
+        yield from _with_retries(recording, recording.stand_in_before(mishap.at_s), retries)
 
 
 class _Retry(NamedTuple):
@@ -92,26 +84,45 @@ def by_rivals(recording: FailedRun) -> Iterator[Rewrite]:
     """Has the others lose the hurt switch while one replica's work on its own loss is unfinished,
     if several replicas lost that switch in quick succession.
     """
-    switch = recording.hurt_switch
     losses = [
         each
         for each in recording.recent
-        if each.line.do in _LOSSES_OF_A_CHANNEL and each.switches == [switch]
+        if each.line.do in _LOSSES_OF_A_CHANNEL and each.switches == [recording.hurt_switch]
     ]
     losses = [each for each in losses if losses[0].at_s - each.at_s < recording.UNDER_WAY_S]
-    if len({each.line.replica for each in losses}) < 2:
-        return
-    first = losses[-1]
-    own = Line("channel-reset", switch=switch, replica=first.line.replica)
-    rivals = [replace(own, replica=each) for each in range(recording.target.replicas)]
-    rivals.remove(own)
-    for kind in _kinds_of_request(recording, first, losses[0]):
-        held = replace(kind, sender=own.replica)
-        aimed = replace(rivals[0], after=held, within_s=2 * recording.moment_s)
-        hold = Ordering(then=held, since=len(rivals) + 1)
-        end = Line("settle", wait_s=recording.moment_s, orderings=(hold,))
-        extras = after(first.number, aimed, *rivals[1:], end)
-        yield Rewrite("overtaken-by-rivals", (first.number,), extras, (), (first.rewritten(own),))
+    if len({each.line.replica for each in losses}) > 1:
+        for kind in _kinds_of_request(recording, losses[-1], losses[0]):
+            yield _with_rivals(recording, losses[-1], losses[-1].line.replica, kind)
+
+
+def by_rival_calls(recording: FailedRun) -> Iterator[Rewrite]:
+    """Does the same if the last calls that name that switch came from several replicas at once,
+    whatever had caused them.
+    """
+    switch = recording.hurt_switch if recording.has_lost_its_master else None
+    requests = recording.requests if switch is not None else []
+    calls = [it for it in requests if any(names(text, switch) for text in texts_in(it.data))]
+    kinds: dict[Selector, Message] = {}
+    for last in calls[:-_LAST_CALLS:-1]:
+        near = [it for it in calls if abs(it.time_us - last.time_us) < 1e6 * recording.UNDER_WAY_S]
+        if any(each.source != last.source for each in near):
+            kinds.setdefault(recording.fingerprinter.form_of(last).content, last)
+    for kind, last in [*kinds.items()][:_MOST_KINDS]:
+        stand_in = recording.stand_in_before(last.time_us / 1e6)
+        yield _with_rivals(recording, stand_in, ~last.source, kind)
+
+
+def _with_rivals(
+    recording: FailedRun, first: PastInput, replica: ReplicaName | None, kind: Selector
+) -> Rewrite:
+    own = Line("channel-reset", switch=recording.hurt_switch, replica=replica)
+    rivals = [replace(own, replica=it) for it in range(recording.target.replicas) if it != replica]
+    held = replace(kind, sender=replica)
+    aimed = replace(rivals[0], after=held, within_s=2 * recording.moment_s)
+    hold = Ordering(then=held, since=len(rivals) + 1)
+    end = Line("settle", wait_s=recording.moment_s, orderings=(hold,))
+    extras = after(first.number, aimed, *rivals[1:], end)
+    return Rewrite("overtaken-by-rivals", (first.number,), extras, (), (first.rewritten(own),))
 
 
 def by_the_next_change(recording: FailedRun) -> Iterator[Rewrite]:
@@ -129,7 +140,7 @@ def by_the_next_change(recording: FailedRun) -> Iterator[Rewrite]:
         answers = [Selector(channel=it.channel, sender_process=it.receiver) for it in routes]
         wait_s = recording.moment_s / 2
         inputs = numbers_of((earlier.failure, earlier, news.failure, news))
-        for held in (*answers, *requests):
+        for held in (*_answers_alone(recording, earlier), *answers, *requests):
             edges = (
                 Edge("wait", news.number, seconds=wait_s),
                 Edge("late", news.number, earlier.number, None, held, wait_s, is_at_settle=True),
@@ -137,37 +148,20 @@ def by_the_next_change(recording: FailedRun) -> Iterator[Rewrite]:
             yield Rewrite("overtaken-by-a-change", inputs, edges=edges)
 
 
-def last_request(recording: FailedRun) -> Iterator[Rewrite]:
-    """Has the last change come just before the request of which a replica died as it started.
-    That request is known by a text that its error has too, such as the name of a key.
-    """
-    crashed = recording.crashed_replica
-    own = (
-        each for each in recording.recent if crashed is not None and each.line.replica == crashed
-    )
-    start = next((it for it in own if KINDS[it.line.do].starts_process), None)
-    news = next((each for each in recording.recent if each.is_change), None)
-    if not (start and news and start.number < news.number):
-        return
-    sent = _requests(recording, start, news.at_s + recording.grace_s)
-    texts = ((it, text.decode()) for it in sent for text in _TEXT.findall(it.data))
-    named = [
-        (it, text) for it, text in texts if ~it.source == crashed and text in recording.witness.text
-    ]
-    for request, text in sorted(named, key=lambda each: len(each[1]))[-1:]:
-        kind = recording.fingerprinter.form_of(request).content
-        held = replace(kind, sender=crashed, contains=text)
-        kill = Line("controller-crash", replica=crashed, process=recording.controller)
-        lines = kill, SETTLE, Line("hold", selector=held), replace(kill, do="controller-start")
-        aim = Edge("aim", news.number, first=held, seconds=recording.grace_s / 2)
-        # A process may rest for a moment between its error and its exit.
-        release, end = Line("release", selector=held), replace(SETTLE, wait_s=recording.moment_s)
-        ending = after(news.number, replace(release, wait_s=recording.moment_s), end)
-        extras, inputs = (*before(news.number, *lines), *ending), numbers_of((news.failure, news))
-        # Another replica has to pass the news on.
-        other = (~request.source + 1) % recording.target.replicas
-        part = recording.as_master_of(next(iter(news.switches), None), other)
-        yield Rewrite("overtaken-at-a-start", inputs, extras, (aim,), part=part)
+def _answers_alone(recording: FailedRun, since: PastInput) -> list[Selector]:
+    """The kind of answer to the first write after this input, if announcements can overtake it."""
+    calls, fingerprinter = recording.store_calls, recording.fingerprinter
+    if not calls.keys or calls.has_answers_behind_announcements:
+        return []
+    written_on = set()
+    for each in recording.messages(since.position):
+        if route := each.route:
+            kind = fingerprinter.form_of(each).content
+            if route.is_reply and route.connection in written_on:
+                return [kind]
+            if kind in calls.kinds_of_write:
+                written_on.add(route.connection)
+    return []
 
 
 def _requests(recording: FailedRun, since: PastInput, until_s: float) -> list[Message]:

@@ -16,7 +16,9 @@ from winnow.replay.derive import limits
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.leadership import hurt_switch, is_shared, reigns_over
+from winnow.replay.learn.mishaps import Mishap, suspects_in
 from winnow.replay.learn.profile import learn_profile
+from winnow.replay.learn.store_calls import StoreCalls
 from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, plain_kind_of, touched_by
 from winnow.trace.scenarios.lines import Line, Part, ReplicaName
@@ -158,6 +160,28 @@ class FailedRun:
     @cached_property
     def fingerprinter(self) -> Fingerprinter:
         return Fingerprinter(learn_profile(self.trace, self.target.fingerprints))
+
+    @cached_property
+    def store_calls(self) -> StoreCalls:
+        return StoreCalls(self.trace, self.fingerprinter)
+
+    @cached_property
+    def mishaps(self) -> list[Mishap]:
+        """The missed news and the doubled writes that may have led to the harm, latest first."""
+        return suspects_in(self.trace, self.store_calls)[::-1] if self.controller else []
+
+    def stand_in_before(self, at_s: float) -> PastInput:
+        """An input that a fault can take the place of: the last by then that is about the harm, or
+        else any. A host's move cannot be rewritten, since the search chooses its port.
+        """
+        return max(
+            self.steps,
+            key=lambda it: (
+                not (it.caught or it.line.host),
+                it.at_s <= at_s and self.is_about_the_harm(it),
+                it.number,
+            ),
+        )
 
     @property
     def crashed_replica(self) -> int | None:

@@ -38,7 +38,11 @@ def unanswered_question(recording: FailedRun) -> Iterator[Rewrite]:
     questions = [it for it in sent if it.dest >= 0 and class_of(it.data) in _QUESTIONS]
     for question in questions[-1:]:
         switch, asked_s = question.dest, question.time_us / 1e6
-        others = [it for it in recording.steps if it.is_change and switch not in it.switches]
+        changes = [each for each in recording.steps if each.is_change]
+        if all(switch in each.switches for each in changes):  # its own news would end the question
+            switches = recording.trace.header.topology.switches
+            switch = next((each for each in switches if each != switch), switch)
+        others = [each for each in changes if switch not in each.switches]
         # The failure of a link or a switch concerns every switch, and a host's move only some.
         others.sort(key=lambda it: (bool(it.line.port), bool(it.failure), abs(it.at_s - asked_s)))
         reboot = Line("switch-down", switch=switch), SETTLE, Line("switch-up", switch=switch)

@@ -1,0 +1,88 @@
+"""Tells whether a replay that ends in the recorded violation is of the recorded bug. No I/O.
+
+    recorded    replica 0 wrote /queue/7/a1 twice, and switch 7 has no master
+    a replay    replica 1 left /queue/7/b2 behind, and switch 7 has no master
+
+The violations are the same, and so are the logged states. But these are two bugs, and a fix of the
+second leaves the first. The rule is that **a replay counts only if the recording shows the mishap
+that the replay had.** Otherwise it is a finding of its own, and the search goes on.
+
+Both runs are read in the same way, so what counts is what a fault has done, and not what it was
+meant to do. Beside a store, the mishaps are in the calls to it (learn/mishaps.py). Where those show
+none, the diagnosis has to speak for an input that the search has added or rewritten.
+"""
+
+from collections.abc import Callable
+from functools import cached_property
+from typing import NamedTuple
+
+from winnow.diagnosis.record import Diagnosis, may_be_a_new_bug
+from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.learn.mishaps import Mishap, lacks_a_master, suspects_in
+from winnow.replay.learn.store_calls import StoreCalls
+from winnow.trace.events import Trace
+
+_WORDS = {
+    "missed": "did a replica miss a change of {}",
+    "doubled": "did a replica write {} twice",
+    "left": "did a replica leave {} behind",
+}
+
+
+class Likeness(NamedTuple):
+    difference: str = ""  # a clause that says why the replay is of another bug, if it is
+    has_the_mishap: bool = False  # both runs had one, and it was the same
+
+
+class RecordedBug:
+    def __init__(
+        self,
+        recording: Trace,
+        fingerprinter: Fingerprinter,
+        diagnose_recording: Callable[[], Diagnosis | None],
+    ) -> None:
+        self._recording, self._fingerprinter = recording, fingerprinter
+        self._diagnose_recording = diagnose_recording
+
+    def likeness_of(self, replay: Trace, seen: Diagnosis | None, is_forced: bool) -> Likeness:
+        """`is_forced` says that the replay has inputs which the recording lacks."""
+        likeness = self._by_mishaps(replay) if replay.header.target.processes[1:] else Likeness()
+        if any(likeness) or not (is_forced and seen):
+            return likeness
+        recorded = self._diagnose_recording()
+        return Likeness(may_be_a_new_bug(recorded, seen) if recorded else "")
+
+    def _by_mishaps(self, replay: Trace) -> Likeness:
+        recorded = self._recorded
+        seen = _by_kind(replay, StoreCalls(replay, self._fingerprinter, like=self._calls))
+        for kind, mishap in seen.items():
+            # Correct code gets over missed news, so that may come beside the recorded mishap.
+            if kind not in recorded and (mishap.has_stayed or seen.keys().isdisjoint(recorded)):
+                return Likeness(f"only here {_in_words(mishap)}")
+        for kind, mishap in recorded.items():
+            if kind not in seen and mishap.has_stayed and lacks_a_master(replay):
+                return Likeness(f"only in the recording {_in_words(mishap)}")
+        if lacks_a_master(replay):
+            return Likeness(has_the_mishap=bool(seen))
+        return Likeness(
+            has_the_mishap=any(recorded[it].key == seen[it].key for it in seen.keys() & recorded)
+        )
+
+    @cached_property
+    def _recorded(self) -> dict[tuple[str, str], Mishap]:
+        return _by_kind(self._recording, self._calls)
+
+    @cached_property
+    def _calls(self) -> StoreCalls:
+        return StoreCalls(self._recording, self._fingerprinter)
+
+
+def _by_kind(run: Trace, calls: StoreCalls) -> dict[tuple[str, str], Mishap]:
+    """The last suspect of each sort and family of keys. Any key may bear on a frame's route, so
+    for a frame only the sorts are told apart.
+    """
+    return {(it.sort, it.family * lacks_a_master(run)): it for it in suspects_in(run, calls)}
+
+
+def _in_words(mishap: Mishap) -> str:
+    return _WORDS[mishap.sort].format(f'"{mishap.name[:80]}"')
