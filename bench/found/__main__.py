@@ -9,6 +9,10 @@ The first table counts the *good* results. One is good if it is certified, is of
 has a dozen events at most, comes back in 18 of 20 cold replays in real time, and never fails on the
 correct build. Results that repeat their events are counted apart.
 
+Failures as they come are mostly of the commonest bugs. `--each-bug N` draws equally from each
+planted bug, and the subjects that end in -rare or -crash find the others sooner. An audit replays a
+result on a build that has only the recorded bug on.
+
 Every failure is kept, however hard. Each replay has one core, and as many run at once as there are
 cores. Tune on one range of seeds, and report on another. To compare builds, give each its own
 --winnow and --label. To use several machines, give each its --shard, and merge the folders.
@@ -18,22 +22,23 @@ import argparse
 import random
 import shlex
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
+from itertools import zip_longest
 from pathlib import Path
 
 from bench.found.records import Fuzzed, failures_in
 from bench.found.running import run_all
-from bench.found.steps import Bench
-from bench.found.subjects import SUBJECTS
+from bench.found.steps import FURTHER_REPLAYS, Bench
+from bench.found.subjects import SUBJECTS, UNKNOWN
 from bench.found.tables import print_tables, rows_of
 
 
 def main() -> None:
     arguments = _parse()
     settings = arguments.audits_per_core, arguments.fixed_build, arguments.without
-    depth = arguments.quick, arguments.thorough
+    depth = arguments.quick, arguments.thorough, arguments.further
     bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label, *settings, *depth)
     bench.folder.mkdir(parents=True, exist_ok=True)
     first, _, last = arguments.seeds.partition("-")
@@ -48,6 +53,8 @@ def main() -> None:
     failures = [each for each in failures if not arguments.only or each.name in arguments.only]
     if arguments.count:
         failures = _first_of(failures, arguments.count)
+    if arguments.each_bug:
+        failures = _equally(failures, arguments.each_bug)
     if arguments.sample:
         failures = random.Random(0).sample(failures, min(arguments.sample, len(failures)))
     work: list[tuple[str, Callable[[], object]]]
@@ -87,11 +94,13 @@ def _parse() -> argparse.Namespace:
     add("--options", default="", help="for `winnow minimize`: --options='--max-seconds 600'")
     add("--audit", action=argparse.BooleanOptionalAction, default=True, help="of each result")
     add("--audits-per-core", type=int, default=1, help="replays in real time mostly sleep")
-    add("--quick", action="store_true", help="for tuning: audit by 10 replays that skip idle time")
+    add("--quick", action="store_true", help="for tuning: audit by replays that skip idle time")
+    add("--further", type=int, default=FURTHER_REPLAYS, help="replays of each result in an audit")
     add("--thorough", action="store_true", help="also audit the export, and with its bug alone off")
     add("--fixed-build", type=Path, help="an audit also replays with this folder first in PATH")
     add("--only", nargs="+", metavar="NAME", help="only these failures, such as heron-7")
     add("--count", type=int, help="only the first so many failures, at most a fifth of one bug")
+    add("--each-bug", type=int, metavar="N", help="only the first N failures of each planted bug")
     add("--without", default="", metavar="KIND,KIND", help="kinds of candidate to leave out")
     add("--sample", type=int, help="only so many of the failures, drawn at random")
     add("--cores-each", type=int, default=1, help="cores for each failure")
@@ -110,6 +119,16 @@ def _first_of(failures: list[Fuzzed], count: int) -> list[Fuzzed]:
         if seen[each.bug] <= count // 5:
             chosen.append(each)
     return chosen[:count]
+
+
+def _equally(failures: list[Fuzzed], count: int) -> list[Fuzzed]:
+    """Takes the bugs in turn, so that a run which is stopped early has drawn equally too."""
+    by_bug = defaultdict(list)
+    for each in failures:
+        by_bug[each.bug].append(each)
+    by_bug.pop(UNKNOWN, None)
+    turns = zip_longest(*(alike[:count] for alike in by_bug.values()))
+    return [each for turn in turns for each in turn if each]
 
 
 def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuzzed) -> str:

@@ -73,6 +73,7 @@ class Audited(Struct, frozen=True):
     without_bug: Replayed | None  # None if the bug is not known, and so cannot be switched off
     without_any: Replayed | None = None  # on the correct build, if there is one
     is_real_time: bool = False  # whether the further replays were
+    is_bug_alone: bool = False  # the further replays ran on a build with only the recorded bug on
 
 
 def save(path: Path, record: Struct) -> None:

@@ -45,8 +45,9 @@ class Bench:
     audits_per_core: int = 1  # replays at a time. One in real time sleeps for most of it
     fixed_build: Path | None = None  # a folder of programs that mend a bug which has no switch
     without: str = ""  # kinds of candidate that its searches leave out, with commas between
-    is_quick: bool = False  # an audit makes half as many replays, and skips idle time in them
+    is_quick: bool = False  # an audit skips idle time in its replays
     is_thorough: bool = False  # it also runs the export, and switches off the result's bug alone
+    further_replays: int = FURTHER_REPLAYS
 
     def path(self, failure: Fuzzed, suffix: str) -> Path:
         return self.folder / self.label / f"{failure.name}.{suffix}"
@@ -119,11 +120,12 @@ class Bench:
             return done
         with tempfile.TemporaryDirectory() as scratch_name:
             scratch = Path(scratch_name)
-            further, bug = self._replay_further(result), self._bug_of(failure, scratch)
+            further, bug = self._replay_further(failure, scratch), self._bug_of(failure, scratch)
             without_any = self._replay_without(EVERY_BUG, failure, scratch / "correct")
             self._ask("export", result, "--format", "topology", "-o", scratch / "topology.json")
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
             audited = Audited(further, bug, switches, 0, 0, None, without_any, not self.is_quick)
+            audited = replace(audited, is_bug_alone=failure.bug != UNKNOWN)
             if self.is_thorough:
                 failing = self._run_export(failure, result, scratch)
                 audited = replace(audited, exports=EXPORT_RUNS, exports_failing=failing)
@@ -142,14 +144,19 @@ class Bench:
                 return subject.culprit(failure.seed, failure.invariant or "", notes)
         return UNKNOWN
 
-    def _replay_further(self, result: Path) -> Replayed:
-        """Stops after the first quarter if the result has missed too often to be good."""
-        wanted = FURTHER_REPLAYS // 2 if self.is_quick else FURTHER_REPLAYS
-        clock = () if self.is_quick else ("--real-time",)
-        made = _NO_REPLAYS
-        for times in (wanted // 4, wanted - wanted // 4):
-            if made.replays - made.reproduced <= wanted // 10:
-                made += self._replay(result, times, *clock, is_audit=True)
+    def _replay_further(self, failure: Fuzzed, scratch: Path) -> Replayed:
+        """Replays a result with no other bug on than the recorded one, if that is known.
+
+        Stops after the first half if the result has missed too often to be good.
+        """
+        wanted, made = self.further_replays, _NO_REPLAYS
+        options: list[object] = [] if self.is_quick else ["--real-time"]
+        if failure.bug != UNKNOWN:
+            subject = SUBJECTS[failure.subject]
+            options += "--target", subject.write_alone(scratch / "alone", failure.seed, failure.bug)
+        for times in filter(None, (wanted // 2, wanted - wanted // 2)):
+            if made.replays - made.reproduced <= wanted // 10 or not made.reproduced:
+                made += self._replay(self.path(failure, "result"), times, *options, is_audit=True)
         return made
 
     def _replay_without(self, bug: str, failure: Fuzzed, folder: Path) -> Replayed | None:
@@ -157,7 +164,8 @@ class Bench:
         subject, result = SUBJECTS[failure.subject], self.path(failure, "result")
         if subject.bugs:
             target = subject.write_target(folder, failure.seed, without=bug)
-            return self._replay(result, REPLAYS_WITHOUT_BUG, "--target", target)
+            times = min(REPLAYS_WITHOUT_BUG, 1 + self.further_replays // 6)
+            return self._replay(result, times, "--target", target)
         if self.fixed_build:
             path = {"PATH": f"{self.fixed_build.resolve()}:{os.environ['PATH']}"}
             return self._replay(result, REPLAYS_WITHOUT_BUG, env=path, is_audit=True)

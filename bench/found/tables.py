@@ -39,8 +39,11 @@ class Row(NamedTuple):
             further, correct = audited.further, audited.without_any
             # A controller with no planted bugs leaves no notes, so only Winnow's own doubt is left.
             is_noted = self.failure.bug != UNKNOWN and further.reproduced > 0
+            is_another = audited.bug != self.bug if is_noted else searched.is_in_doubt
+            if audited.is_bug_alone and not further.reproduced:
+                is_another = audited.bug not in (self.bug, UNKNOWN)
             flaws |= {
-                "Another bug": audited.bug != self.bug if is_noted else searched.is_in_doubt,
+                "Another bug": is_another,
                 "Seldom back": 10 * further.reproduced < 9 * further.replays,
                 "Fails the correct build": bool(
                     correct and correct.reproduced + correct.otherwise_violated
@@ -78,6 +81,8 @@ def print_tables(rows: list[Row]) -> None:
 def _print_good_results(rows: list[Row]) -> None:
     by_subject = _grouped(rows, lambda row: row.failure.subject)
     _print_columns({name: good_figures(group) for name, group in by_subject.items()})
+    by_bug = _grouped(rows, lambda row: row.failure.bug)
+    _print_columns({name: good_figures(group) for name, group in by_bug.items()})
     lines = [
         [row.failure.name, row.failure.bug, ", ".join(row.shortcomings), _in_short(row)]
         for row in rows
@@ -95,6 +100,7 @@ def good_figures(rows: list[Row]) -> dict[str, str]:
     named = ("Not certified", "Another bug", "Too large", "Seldom back", "Fails the correct build")
     core_s = sum(each.core_s for each in searches)
     return {
+        "Certified": _share(each.is_certified for each in searches),
         "Good": _out_of(len(good), len(rows)),
         "Good with no repeat": _out_of(sum(each.repeat == 1 for each in good), len(rows)),
         **{name: str(flaws[name]) for name in (*named, "Not audited")},
