@@ -158,6 +158,16 @@ def test_a_place_in_a_queue_is_left_behind_if_the_store_lists_it_beside_its_succ
     assert _suspects(store.trace()) == [("left", 1, "/lock/3/5b1e09c4-")] * is_still_listed
 
 
+def test_a_place_that_had_a_twin_is_doubled_even_once_its_maker_has_queued_anew() -> None:
+    store = Store()
+    for _ in range(2):
+        store.story.call(1, "put /lock/3/5b1e09c4- up", "done")
+    store.story.call(1, "list", "done 5b1e09c4-1 5b1e09c4-2")
+    store.story.call(1, "put /lock/3/c40a77d2- up", "done")
+    store.story.call(1, "list", "done 5b1e09c4-1 c40a77d2-3")
+    assert _suspects(store.trace()) == [("doubled", 1, "/lock/3/5b1e09c4-")]
+
+
 def test_a_name_that_is_never_announced_is_not_doubled_if_it_was_written_in_between() -> None:
     def suspects(*between: str) -> list[tuple[str, int, str]]:
         store = Store()
@@ -274,6 +284,17 @@ def test_a_recording_with_no_mishap_explains_no_replay_that_has_one(
 ) -> None:
     for seen in (_deaf, _twice, _left):
         assert _likeness(Store().trace(harm), seen().trace(harm)).difference
+
+
+def test_a_frame_counts_only_if_the_recording_missed_one_of_the_very_same_keys() -> None:
+    def missing(*keys: str) -> Trace:
+        store = Store()
+        for key in keys:
+            store.announce(key, deaf=(2,))
+        return store.trace(DEAD_LINK)
+
+    assert _likeness(missing("/ports/3"), missing("/ports/2", "/ports/3")).has_the_mishap
+    assert "/ports/4" in _likeness(missing("/ports/3"), missing("/ports/4")).difference
 
 
 def test_a_replay_needs_each_recorded_mishap_that_has_changed_the_store() -> None:

@@ -14,11 +14,12 @@ none, the diagnosis has to speak for an input that the search has added or rewri
 
 from collections.abc import Callable
 from functools import cached_property
+from operator import attrgetter
 from typing import NamedTuple
 
 from winnow.diagnosis.record import Diagnosis, may_be_a_new_bug
 from winnow.replay.learn.fingerprints import Fingerprinter
-from winnow.replay.learn.mishaps import Mishap, lacks_a_master, suspects_in
+from winnow.replay.learn.mishaps import Mishap, can_have_mishaps, lacks_a_master, suspects_in
 from winnow.replay.learn.store_calls import StoreCalls
 from winnow.trace.events import Trace
 
@@ -46,7 +47,7 @@ class RecordedBug:
 
     def likeness_of(self, replay: Trace, seen: Diagnosis | None, is_forced: bool) -> Likeness:
         """`is_forced` says that the replay has inputs which the recording lacks."""
-        likeness = self._by_mishaps(replay) if replay.header.target.processes[1:] else Likeness()
+        likeness = self._by_mishaps(replay) if can_have_mishaps(replay) else Likeness()
         if any(likeness) or not (is_forced and seen):
             return likeness
         recorded = self._diagnose_recording()
@@ -54,34 +55,26 @@ class RecordedBug:
 
     def _by_mishaps(self, replay: Trace) -> Likeness:
         recorded = self._recorded
-        seen = _by_kind(replay, StoreCalls(replay, self._fingerprinter, like=self._calls))
-        for kind, mishap in seen.items():
-            # Correct code gets over missed news, so that may come beside the recorded mishap.
-            if kind not in recorded and (mishap.has_stayed or seen.keys().isdisjoint(recorded)):
-                return Likeness(f"only here {_in_words(mishap)}")
-        for kind, mishap in recorded.items():
-            if kind not in seen and mishap.has_stayed and lacks_a_master(replay):
-                return Likeness(f"only in the recording {_in_words(mishap)}")
-        if lacks_a_master(replay):
-            return Likeness(has_the_mishap=bool(seen))
-        return Likeness(
-            has_the_mishap=any(recorded[it].key == seen[it].key for it in seen.keys() & recorded)
-        )
+        seen = suspects_in(replay, StoreCalls(replay, self._fingerprinter, like=self._calls))
+        # Any key may bear on a frame's route, so there the very key must be the same. The keys of a
+        # switch with no master may differ in the replica that they are of.
+        kind_of = attrgetter("sort", "family" if lacks_a_master(replay) else "stem")
+        shared = {*map(kind_of, seen)} & {*map(kind_of, recorded)}
+        # One fault has several effects, and correct code gets over missed news. So beside the
+        # recorded mishap, only one that has changed the hurt switch's keys is a rival cause.
+        for where, mishaps in (("here", seen), ("in the recording", recorded)):
+            for each in (it for it in reversed(mishaps) if kind_of(it) not in shared):
+                if (each.has_stayed and lacks_a_master(replay)) or (mishaps is seen and not shared):
+                    return Likeness(f"only {where} {_in_words(each)}")
+        return Likeness(has_the_mishap=bool(shared))
 
     @cached_property
-    def _recorded(self) -> dict[tuple[str, str], Mishap]:
-        return _by_kind(self._recording, self._calls)
+    def _recorded(self) -> list[Mishap]:
+        return suspects_in(self._recording, self._calls)
 
     @cached_property
     def _calls(self) -> StoreCalls:
         return StoreCalls(self._recording, self._fingerprinter)
-
-
-def _by_kind(run: Trace, calls: StoreCalls) -> dict[tuple[str, str], Mishap]:
-    """The last suspect of each sort and family of keys. Any key may bear on a frame's route, so
-    for a frame only the sorts are told apart.
-    """
-    return {(it.sort, it.family * lacks_a_master(run)): it for it in suspects_in(run, calls)}
 
 
 def _in_words(mishap: Mishap) -> str:

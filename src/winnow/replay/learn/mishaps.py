@@ -27,6 +27,7 @@ from winnow.replay.learn.store_calls import PROMPT_S, StoreCalls, StoreMessage, 
 from winnow.trace.events import Input, MessageRoute, Trace
 from winnow.trace.scenarios.lines import Selector
 
+Sort = Literal["missed", "doubled", "left"]
 _WriteForm = tuple[bytes, Selector, bytes]  # its key, its kind and its wording
 _TO_WIN_S = 1.0  # the first of two writes may still make its writer master, for a moment
 
@@ -35,7 +36,7 @@ class Mishap(NamedTuple):
     at_s: float  # of the change that was missed, or of the second of the two writes
     replica: int
     key: str
-    sort: Literal["missed", "doubled", "left"]
+    sort: Sort
     route: MessageRoute  # of one of the requests to that store
 
     @property
@@ -47,6 +48,10 @@ class Mishap(NamedTuple):
         return family_of(self.key.encode())
 
     @property
+    def stem(self) -> str:
+        return stem_of(self.key.encode())
+
+    @property
     def has_stayed(self) -> bool:
         """Whether it has changed the store, and so is there for every replica to stumble over."""
         return self.sort != "missed"
@@ -55,16 +60,17 @@ class Mishap(NamedTuple):
         return names(self.key.encode(), thing)
 
 
-def suspects_in(run: Trace, calls: StoreCalls) -> list[Mishap]:
-    """The mishaps that may have led to a run's violation, the earliest first. A crash leaves calls
-    half done, and a user's own invariant names no switch or frame, so neither has any.
-    """
+def can_have_mishaps(run: Trace) -> bool:
+    """A crash leaves calls half done, and a user's own invariant names no switch or frame."""
     is_of_a_frame = run.summary.violation and run.summary.violation.witnesses[0].path
-    if not (is_of_a_frame or lacks_a_master(run)):
-        return []
+    return len(run.header.target.processes) > 1 and bool(is_of_a_frame or lacks_a_master(run))
+
+
+def suspects_in(run: Trace, calls: StoreCalls) -> list[Mishap]:
+    """The mishaps that may have led to a run's violation, the earliest first."""
     began_s = next((each.time_us / 1e6 for each in run.records if type(each) is Input), 0.0)
     found = [each for each in _MishapReader(calls).read() if each.at_s > began_s]
-    if is_of_a_frame or not found:
+    if not (found and lacks_a_master(run)):
         return found
     # A replica that has been master since was not stuck behind a write of its own.
     switch = hurt_switch(run)
@@ -168,33 +174,41 @@ class _MishapReader:
 
     def _left(self) -> Iterator[Mishap]:
         """Yields the names with an id that the store still lists, though their makers have made
-        new ones in their place, as when the deletion of a place in a queue was lost.
+        new ones in their place. Either the deletion of such a name was lost, or it had a twin,
+        which was deleted in its stead.
         """
         latest: dict[tuple[int, str], bytes] = {}
+        twins = {it for _, ids in self._listings for it, count in ids.items() if count > 1}
         for each in self._calls.writes:
             for text in filter(id_in, each.texts):
                 last = latest.get((each.replica, stem_of(text)), text)
                 if id_in(last) != id_in(text) and id_in(last) in self._listed_ids:
-                    yield Mishap(each.at_s, each.replica, last.decode(), "left", each.route)
+                    sort: Sort = "doubled" if id_in(last) in twins else "left"
+                    yield Mishap(each.at_s, each.replica, last.decode(), sort, each.route)
                 latest[each.replica, stem_of(text)] = text
 
     @cached_property
-    def _listed_ids(self) -> set[str]:
-        """The ids in the store's last answers that have several of one stem, or another's."""
+    def _listings(self) -> list[tuple[str, Counter[str]]]:
+        """The store's answers that have several ids of one stem, or another replica's. Each is
+        given as that stem, and how many of its names have each id.
+        """
+        calls, listings = self._calls, []
         made = {
-            id_in(it): (stem_of(it), each.replica)
-            for each in self._calls.writes
-            for it in each.texts
+            id_in(it): (stem_of(it), each.replica) for each in calls.writes for it in each.texts
         }
-        listed: dict[str, set[str]] = {}
-        for each in self._calls.messages:
-            if each.route.is_reply and each.kind != self._calls.announcing.get(each.route.channel):
-                ids = {found for it in each.texts for found in ids_in(it)} & made.keys()
-                for stem in {
-                    made[it][0] for it in ids if len(ids) > 1 or made[it][1] != each.replica
-                }:
-                    listed[stem] = ids
-        return set().union(*listed.values())
+        for each in calls.messages:
+            if each.route.is_reply and each.kind != calls.announcing.get(each.route.channel):
+                ids = Counter(it for text in set(each.texts) for it in ids_in(text) if it in made)
+                stems = {
+                    made[it][0] for it in ids if ids.total() > 1 or made[it][1] != each.replica
+                }
+                listings += [(stem, ids) for stem in stems]
+        return listings
+
+    @cached_property
+    def _listed_ids(self) -> set[str]:
+        """The ids in the last listing of each stem."""
+        return {each for ids in dict(self._listings).values() for each in ids}
 
     def _still_stands_twice(self, key: bytes, written_s: list[float]) -> bool:
         """Whether the key has had no other change between two writes, as when its lease ends, nor

@@ -24,6 +24,9 @@ from winnow.trace.scenarios.fairness import fair_faults
 
 def _beside_a_store(recording: FailedRun) -> list[Rewrite]:
     forms = [*overtaken.by_its_own_retry(recording), *calls.broken_calls(recording)]
+    races = overtaken.by_the_next_change(recording)
+    is_deafness = any(each.name.startswith("deaf") for each in forms[:1])
+    forms = [*forms[:4], *races, *forms[4:]] if is_deafness else [*races, *forms]
     forms += (*no_master.forced_mishaps(recording), *outages.quick_restart(recording))
     if not any(each.has_stayed for each in recording.mishaps):
         forms += [*overtaken.by_rivals(recording)] or overtaken.by_rival_calls(recording)
@@ -40,7 +43,6 @@ _RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
     unfinished.unfinished_writing,
     unfinished.unfinished_warmup,
     _beside_a_store,
-    overtaken.by_the_next_change,
     outages.long_outage,
     outages.lone_leader,
     views.common_view,

@@ -91,7 +91,14 @@ class _NewsFaults:
         self._missed = missed
 
     def in_each_setting(self) -> Iterator[Rewrite]:
-        recording, forms = self._recording, [*self._deafness(), *self._other_losses()]
+        recording, line = self._recording, self._news.line
+        was_missed = any(
+            it.news is self._news or what.is_about(line.host) for it, what in self._missed
+        )
+        if recording.store_calls.keys and not was_missed:
+            yield from self._other_losses()  # deafness would be a mishap that the recording lacks
+            return
+        forms = [*self._deafness(), *self._other_losses()]
         # Where one replica leads, the other forms hit only by luck, and would mislead the search.
         likeliest = forms[: 1 if forms[0].name == "deaf-leader" else _FORMS_IN_A_SETTING]
         yield from likeliest

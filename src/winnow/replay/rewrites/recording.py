@@ -16,7 +16,7 @@ from winnow.replay.derive import limits
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.leadership import hurt_switch, is_shared, reigns_over
-from winnow.replay.learn.mishaps import Mishap, suspects_in
+from winnow.replay.learn.mishaps import Mishap, can_have_mishaps, suspects_in
 from winnow.replay.learn.profile import learn_profile
 from winnow.replay.learn.store_calls import StoreCalls
 from winnow.trace.events import Caught, Input, Message, Settle, StateChange, Trace
@@ -168,7 +168,8 @@ class FailedRun:
     @cached_property
     def mishaps(self) -> list[Mishap]:
         """The missed news and the doubled writes that may have led to the harm, latest first."""
-        return suspects_in(self.trace, self.store_calls)[::-1] if self.controller else []
+        has_any = can_have_mishaps(self.trace)
+        return suspects_in(self.trace, self.store_calls)[::-1] if has_any else []
 
     def stand_in_before(self, at_s: float) -> PastInput:
         """An input that a fault can take the place of: the last by then that is about the harm, or
