@@ -13,7 +13,7 @@ from winnow.replay.judgement import ReplayFacts, judge_replay
 from winnow.testbed.judgement import Facts, judge
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.system.poller import Stalls
-from winnow.testbed.verdict.coverage import Coverage
+from winnow.testbed.verdict.coverage import RunCoverage
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Violation, Witness
@@ -27,7 +27,7 @@ HUNG = RunOutcome(Reason.HANG, "it reads nothing")
 
 
 def facts_of(violation: Violation | None = None, strain: Strain = CALM, **more: Any) -> Facts:
-    coverage = Coverage(router(), is_fuzzing=False)
+    coverage = RunCoverage(router(), is_fuzzing=False)
     coverage.note_input(0, Line("link-down", a=1, b=2))
     coverage.note_checked(router().check.names)
     return Facts(violation, strain, coverage, **more)

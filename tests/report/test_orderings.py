@@ -1,8 +1,10 @@
 """An ordering of the plan is shown as the run had it, which is not always as it was planned."""
 
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.diagnosis import runs
 from tests.report.test_why import DOWN, UP, peer, run_of
 from winnow.replay.graph import Edge
 from winnow.replay.history import Habits
@@ -13,6 +15,7 @@ from winnow.report.page.render import page_of
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Caught, Fate, Outcome, Settle, Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.violation import Witness
 from winnow.trace.words import describe_selector
 
 VOTE, ACK = Selector(contains="vote"), Selector(contains="ack")
@@ -76,3 +79,14 @@ def test_a_message_that_was_held_until_a_settle_is_said_to_be_late() -> None:
     runs = (run_of(UP, replace(peer("ack"), fate=fate)) for fate in (Fate.HELD, Fate.DELIVERED))
     told = [orderings_in_words(replace(run, attachments={PLAN: plan}))[0] for run in runs]
     assert ["not so in the run that is shown" in each for each in told] == [False, True]
+
+
+@pytest.mark.parametrize(("kind", "when"), [("no-entry", "15 s"), ("command", "within 15 s")])
+def test_a_command_tells_only_by_when_a_violation_had_come(kind: str, when: str) -> None:
+    trace = runs.after_a_failure().trace(Witness(kind, "", ""))
+    *records, last = trace.records
+    assert isinstance(last, Settle)
+    waited = replace(last, line=Line("settle", wait_s=15))
+    header = replace(trace.header, made_by="replay")
+    words = orderings_in_words(replace(trace, header=header, records=[*records, waited]))
+    assert words == [f"the violation comes by itself, {when} after all is quiet"]

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.testbed.settling.strain import Strain
-from winnow.testbed.verdict.coverage import Coverage
+from winnow.testbed.verdict.coverage import RunCoverage
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.violation import Violation
 
@@ -34,7 +34,7 @@ class Facts:
 
     violation: Violation | None
     strain: Strain
-    coverage: Coverage
+    coverage: RunCoverage
     obstacle: RunOutcome | None = None  # the first that was met as the run went on
     stands_alone: bool = False  # its verdict is all that its user gets, so it must cover enough
     never_worked: str = ""  # the inputs whose commands failed every time

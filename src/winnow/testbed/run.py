@@ -31,7 +31,7 @@ from winnow.testbed.settling.settle import (
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
-from winnow.testbed.verdict.coverage import ENDED_UNJUDGED, Coverage
+from winnow.testbed.verdict.coverage import ENDED_UNJUDGED, RunCoverage
 from winnow.trace import crashes
 from winnow.trace.blocks import TraceTooLargeError
 from winnow.trace.commands import never_worked
@@ -80,7 +80,7 @@ class Run:
         # In a replay, this notes which words of a crash are random.
         self.mark_noise: Callable[[Violation], Violation] = lambda violation: violation
         self.prober = Prober(testbed, header)
-        self.coverage = Coverage(header.target, is_fuzzing=header.made_by == "fuzz")
+        self.coverage = RunCoverage(header.target, is_fuzzing=header.made_by == "fuzz")
         self._violation: Violation | None = None
         self._earlier: Violation | None = None
         self.violation_seen_s: float | None = None
@@ -353,7 +353,7 @@ class Run:
             may_have_looped=testbed.spin_watch.may_have_looped,
         )
 
-    def _coverage_so_far(self) -> Coverage:
+    def _coverage_so_far(self) -> RunCoverage:
         self.coverage.without_work = self.testbed.referee.idle_invariants
         self.coverage.never_upgraded = tuple(self.testbed.never_upgraded())
         return self.coverage

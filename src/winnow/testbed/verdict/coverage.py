@@ -20,7 +20,7 @@ _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {
 
 
 @dataclass
-class Coverage:
+class RunCoverage:
     target: Target
     is_fuzzing: bool
     needs_input: bool = False  # it does not, if its scenario asks to have the start alone judged
