@@ -14,11 +14,7 @@ BGP daemons could run as replicas, but had no links to fail, nothing judged thei
 
 ## The wire
 
-To pass whole frames would carry every protocol. But a held segment makes TCP retransmit, by timers that stay in real time while the daemons' clock is skipped.
-So TCP ends in Winnow, at the far end of a veth, and a held message has been acknowledged. The same reasoning removed the kernel's other timers: the links have no ARP, a call on a link with no carrier fails at once,
-and a connection across a failed link is reset when that comes back. A real one might have survived a short flap, so bugs that need that are out of reach.
-
-OSPF would get no answer, and a correct fabric would be blamed. A packet filter on the far ends therefore notices whatever is not carried, and a violation then gives no verdict.
+At first TCP ended in Winnow's own sockets, and the links carried nothing else but declared UDP. The later design, and why it replaced that one, is in [routers-on-real-links.md](routers-on-real-links.md).
 
 ## Rights
 
@@ -28,7 +24,7 @@ namespace, which owns nothing else, and in which every limit on new namespaces i
 ## Judging
 
 The existing walk takes several exits for copies, and is content if one arrives. With equal-cost paths, one bad next hop loses some flows. So a router gives the walk only its worst next hop,
-and the invariants, their evidence and the fuzzer's aim needed no change. `hitless` excuses a pair by its one path, and so is refused for routers.
+and the invariants, their evidence and the fuzzer's aim needed no change. 
 
 ## Decoding BGP
 
@@ -86,17 +82,8 @@ A farm of two workers on two cores made these results of the failures of seeds 3
 | The restart | 78, cut to 2 | 26 | 4 minutes | 20 of 20 replays |
 | The flaps | 51, cut to 6 with three waits, played up to 18 times | 264 | 19 minutes | 20 of 20 |
 
-## What is not modelled gives no verdict
-
-Correct routers were blamed if their sessions had TCP passwords, or if they forwarded by a VRF or by policy rules. A rule could also hide a black hole, since the main table looked correct.
-
-| What | How it is noticed | Why it is not supported |
-|---|---|---|
-| A TCP password | The filter for uncarried packets also keeps a SYN with a signature | Winnow ends each connection itself, so it would have to take both routers' keys from their sockets, compare them, and sign its own resets |
-| Policy rules and VRFs | At the end of each settle, a router's rules differ from the kernel's usual three | Rules select by marks, ports and users, which the probe of a pair of hosts does not have |
-| Tunnels, bridges and VLANs | A virtual interface that is no port and no dummy is up | A route into one was taken to discard its traffic |
-
-Nothing reads a daemon's configuration. The kernel that we tested on has neither VRFs nor TCP-AO, so those two are noticed by the same code, but untried.
+## The start
 
 A test of orderings failed once while this was built. Its trace showed the first input at 1.08 s and the OPEN of one session at 1.12 s: a ring is correct with one session down, so the start had ended too soon.
-The start now waits, for at most `grace`, until a call has crossed each link.
+The start now waits, for at most `grace`, until a call has crossed each link, and has lasted half a second.
+Without that half second, 1 start of BIRD in 12 had two routers call each other at once and both hang up.

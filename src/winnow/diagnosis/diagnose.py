@@ -79,6 +79,7 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     may_add = trace.header.follows_real_frames
     return Diagnosis(
         invariant=violation.invariant,
+        of_routers=bool(trace.header.target.routers),
         harm=manner_of(witness) if subject else witness.place or witness.kind,
         subject=subject,
         news=exact_kind_of(news.line, is_at_master=False) if news else "",

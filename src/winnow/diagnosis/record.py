@@ -87,12 +87,13 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     disputed: str = ""  # the state about which the replicas disagreed, if that did the harm
     # Of an invariant that a command checks: the words that peers kept sending while it failed.
     talk: tuple[str, ...] | None = None
+    of_routers: bool = False  # which only changes the words in which it is told
 
     def agrees_with(self, found: "Diagnosis | None") -> bool:
         """Whether this stored diagnosis says the same as a new one of the same run."""
         if found and self.upsets is None:
             found = replace(found, upsets=None, news_input=None, disputed="", talk=None)
-        return self == found
+        return self == (found and replace(found, of_routers=self.of_routers))
 
     @property
     def timing(self) -> str:

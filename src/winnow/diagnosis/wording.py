@@ -65,6 +65,18 @@ _OF_MASTERSHIP: dict[Course, str] = {
     "answered-wrongly": "A master gives up a switch {when}, and no replica takes it over",
     "never-mended": "A switch that loses its master {when} is never claimed again",
 }
+# What is said in place of a controller's words if the switches are routers.
+_OF_ROUTERS = {
+    "while a switch's connection breaks": "while a router reboots",
+    "while a replica restarts": "while a daemon restarts",
+    "while replicas are out of touch": "while routers are out of touch",
+    "a missing flow entry": "a missing route",
+    "a flow entry that drops frames": "a route that discards packets",
+    "The controller leaves": "The routers leave",
+    "A replica crashes": "A daemon crashes",
+    "A switch": "A router",
+    "or switch": "or router",
+}
 MAX_SENTENCE_LENGTH = 200
 
 
@@ -99,6 +111,8 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     else:
         when = "" if diagnosis.course == "undone" else when  # the timer fires whatever else goes on
         sentence = f"{_news_in_words(diagnosis.news)} {when} {_outcome_of(diagnosis)}"
+    for words, routers_words in _OF_ROUTERS.items() if diagnosis.of_routers else ():
+        sentence = sentence.replace(words, routers_words)
     return " ".join(sentence.split()).replace(" ,", ",")[:MAX_SENTENCE_LENGTH]
 
 

@@ -13,6 +13,7 @@ from ipaddress import IPv4Address
 from winnow.protocols.packets import contents_at
 
 OSPF_PROTOCOL = 89
+ISIS_HEADER = b"\xfe\xfe\x03"  # of LLC
 
 _OSPF_TYPES = {1: "Hello", 2: "Description", 3: "Request", 4: "Update", 5: "Acknowledgement"}
 _OSPF_HEADER_BYTES = {2: 24, 3: 16}
@@ -24,7 +25,7 @@ _ISIS_TYPES = {
     **dict.fromkeys((24, 25), "CSNP"),
     **dict.fromkeys((26, 27), "PSNP"),
 }
-_ISIS_START = b"\xfe\xfe\x03\x83"  # its LLC header, and its own first byte
+_ISIS_START = ISIS_HEADER + b"\x83"
 _LONGEST_LLC_BYTES, _JUMBO_LLC = 1500, 0x8870
 
 

@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from ipaddress import IPv4Address
 
+from winnow.protocols.link_state import ISIS_HEADER, OSPF_PROTOCOL
 from winnow.report.listing import text_of
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Record, StateChange, Trace
 from winnow.trace.targets.layout import Layout, machines_in
@@ -125,6 +126,10 @@ class _Wire:
             source, dest = self._addresses[message.source], self._addresses[message.dest]
             yield _datagram(source, dest, _BFD_PORT, message.data[:_MOST_PAYLOAD_BYTES]), comment
             return
+        if route and message.label.startswith(("OSPF ", "IS-IS ")):
+            source, dest = self._addresses[message.source], self._addresses[message.dest]
+            yield _link_state_frame(source, dest, message), comment
+            return
         is_reply = route.is_reply if route else message.source < message.dest
         ends = (message.source, message.dest)
         client, server = reversed(ends) if is_reply else ends
@@ -189,6 +194,13 @@ def _syslog(source: int, text: str) -> bytes:
 def _datagram(source: int, dest: int, port: int, payload: bytes) -> bytes:
     head = struct.pack(">HHHH", port, port, 8 + len(payload), 0)
     return _frame(source, dest, _UDP, head + payload)
+
+
+def _link_state_frame(source: int, dest: int, message: Message) -> bytes:
+    if message.label.startswith("OSPF"):
+        return _frame(source, dest, OSPF_PROTOCOL, message.data)
+    body = ISIS_HEADER + message.data
+    return struct.pack(">HIHIH", 0x0200, dest, 0x0200, source, len(body)) + body
 
 
 def _frame(source: int, dest: int, protocol: int, body: bytes) -> bytes:

@@ -268,6 +268,19 @@ def test_a_filter_on_either_of_two_equal_paths_is_found(tmp_path: Path, port: in
     assert violation.witnesses[0].path[-1] == Hop(2, port)
 
 
+@pytest.mark.parametrize("port", [1, 9])
+def test_hosts_are_excused_from_hitless_by_an_input_on_any_of_their_paths(
+    tmp_path: Path, port: int
+) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    link = {"a": 1, "b": 2, "a_port": port}
+    flap = {"do": "link-silent", **link}, {"do": "link-up", **link, "wait": 1}
+    text = TARGET % (BY_BOTH_LINKS, f"{REACH}\noutage = 0.2")
+    assert run(tmp_path, text, *flap, spec=str(path)).outcome.ending == "clean"
+
+
 def test_a_next_hop_into_the_loopback_is_a_blackhole_beside_a_good_one(tmp_path: Path) -> None:
     script = "ip route add default nexthop via {{ links[0].neighbour_address }} nexthop dev lo"
     assert run(tmp_path, TARGET % (script, REACH), {"do": "settle"}).violation

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.wording import sentence_of
 from winnow.fuzz.campaign import fuzz
 from winnow.onboarding.checkup import check_up
 from winnow.testbed.errors import ControllerError
@@ -71,6 +73,51 @@ def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
     assert violation and violation.invariant == "never-true"
 
 
+@pytest.mark.parametrize(
+    ("name", "label"),
+    [
+        ("ospf", "OSPF Update router 100.127.0.1"),
+        ("isis", "IS-IS LSP 0000.0000.0001.00-00"),
+        ("unnumbered", "BGP UPDATE"),
+    ],
+)
+def test_frr_routes_round_a_failed_link_by_each_protocol(
+    tmp_path: Path, name: str, label: str
+) -> None:
+    held = {"from": 3, "contains": label.split()[0]}
+    hold, settle = {"do": "hold", **held}, SETTLE | {"after": held}
+    down = {"do": "link-down", "a": 1, "b": 2}
+    trace = run(tmp_path, TARGETS / f"frr/{name}.toml", "ring:3,hosts=3", hold, down, settle)
+    assert (trace.summary.outcome.ending, trace.summary.why_real_time) == ("clean", "")
+    assert any(label in each.label for each in trace.records if isinstance(each, Message))
+    assert any(isinstance(each, Caught) for each in trace.records)
+
+
+@pytest.mark.parametrize(("hold_time_s", "ending"), [(9, "clean"), (240, "violated")])
+def test_a_silent_link_is_a_blackhole_unless_the_routers_notice_it_in_time(
+    tmp_path: Path, hold_time_s: int, ending: str
+) -> None:
+    target = bird_with(tmp_path, "  bfd;", f"  hold time {hold_time_s};")
+    trace = run(tmp_path, target, "ring:3,hosts=3", {"do": "link-silent", "a": 1, "b": 2})
+    assert trace.summary.outcome.ending == ending
+    assert labels_since_the_first_input(trace, 1, 2) == []
+
+
+@pytest.mark.parametrize(("option", "invariant"), [("", "hitless"), ("graceful restart;", None)])
+def test_only_a_graceful_restart_is_hitless(
+    tmp_path: Path, option: str, invariant: str | None
+) -> None:
+    text = (TARGETS / "bird/target.toml").read_text() + "outage = 0.3\n"
+    text = text.replace("  bfd;", option).replace("merge paths;", f"persist; {option}")
+    (tmp_path / "target.toml").write_text(text.replace('"-f",', '"-f", "-R",'))
+    restart = (
+        {"do": "controller-crash", "replica": 1},
+        {"do": "controller-start", "replica": 1, "wait": 2},
+    )
+    summary = run(tmp_path, tmp_path, "tree:3", *restart, SETTLE | {"wait": 10}).summary
+    assert (summary.violation and summary.violation.invariant, summary.unjudged) == (invariant, "")
+
+
 def test_fuzzing_a_correct_fabric_blames_nothing_and_skips_time() -> None:
     summary = fuzz(load_target(TARGETS / "bird"), load_topology("ring:4"), 1, 2500, None)
     assert (summary.violation, summary.unjudged, summary.why_real_time) == (None, "", "")
@@ -122,6 +169,9 @@ def test_a_fabric_that_knows_no_detour_has_a_blackhole_once_a_link_fails(tmp_pat
     ).summary.violation
     assert violation
     assert (violation.invariant, violation.after_input) == ("blackhole", 0)
+    diagnosis = diagnose(read_trace(tmp_path / "run.trace"))
+    assert diagnosis
+    assert sentence_of(diagnosis) == "A link that fails is followed by a missing route"
 
 
 @pytest.mark.parametrize("fault", ["controller-crash", "controller-pause", "partition"])

@@ -52,8 +52,11 @@ class Cables:
 
     def cross(self, exit_: Place, frame: bytes) -> None:
         """Carries a frame that has left this port to the other end of its link, if that works."""
-        if exit_ not in self._wiring.silent_ends:
+        if not self.is_silent(exit_):
             self._cross_anyway(exit_, frame)
+
+    def is_silent(self, exit_: Place) -> bool:
+        return exit_ in self._wiring.silent_ends
 
     def _cross_anyway(self, exit_: Place, frame: bytes) -> None:
         if far_end := self.far_end(exit_):

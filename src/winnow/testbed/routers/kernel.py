@@ -4,7 +4,7 @@ All of a router's processes share one namespace, its *inside*. Each port is a ve
 in the run's *outside*. That has no addresses, and only Winnow moves frames there (see cables.py):
 
     inside of router 1          the outside          inside of router 3
-    eth1  100.64.1.2/31  ─────  r1p1   r3p1  ─────   100.64.1.3/31  eth1
+    eth1  100.64.1.2/31  ─────  far1   far2  ─────   100.64.1.3/31  eth1
 
 To fail a port, Winnow takes the far end down, and the router loses its carrier. A host is the peer
 address of its port, so that the router has a connected route to it.
@@ -21,7 +21,7 @@ from winnow.fabric.routing import KernelRoute
 from winnow.testbed.routers import kernel_tables
 from winnow.testbed.routers.kernel_tables import Interface, TableRoute
 from winnow.testbed.routers.plan import RouterPlan
-from winnow.testbed.routers.tap import far_index, far_name
+from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system import netlink
 from winnow.testbed.system.namespaces import Namespaces
 from winnow.testbed.system.stacks import PrivateStack
@@ -32,6 +32,8 @@ _SETTINGS = {
     # The check for a duplicate address would take a second of real time.
     "ipv6/conf/all/accept_dad": "0",
     "ipv6/conf/default/accept_dad": "0",
+    # Others, such as BBR, pace their segments by the machine's clock.
+    "ipv4/tcp_congestion_control": "reno",
     # A new namespace would have the machine's own.
     "ipv4/conf/all/rp_filter": "0",
     "ipv4/conf/default/rp_filter": "0",
@@ -43,14 +45,14 @@ _SETTINGS = {
 
 class RouterKernel:
     def __init__(
-        self, plan: RouterPlan, outside: PrivateStack, namespaces: Namespaces, resources: ExitStack
+        self, plan: RouterPlan, tap: Tap, namespaces: Namespaces, resources: ExitStack
     ) -> None:
         """Makes the router's interfaces, with no carrier and no hosts yet."""
-        self.plan, self._outside, self._namespaces = plan, outside, namespaces
+        self.plan, self._tap, self._namespaces = plan, tap, namespaces
         hold = resources.enter_context
         self.inside = hold(closing(PrivateStack(namespaces, is_handed_over=True)))
         self.entrance = namespaces.entrance(self.inside.number, is_handed_over=True)
-        self._far = hold(outside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
+        self._far = hold(tap.outside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
         self._until_reboot = hold(ExitStack())
         self._boot()
 
@@ -60,20 +62,22 @@ class RouterKernel:
         self.news = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
         self._carriers = {end.port: False for end in self.plan.ends}
         self._hosts: Mapping[int, str] = {}
+        self._far_indexes: dict[int, int] = {}
         self._namespaces.change_settings(self.inside.number, _SETTINGS)
         self._add_interfaces()
         kernel_tables.subscribe(self.news)
         self.forget_tables()
 
     def _add_interfaces(self) -> None:
-        switch, far_namespace = self.plan.switch, os.open(self._outside.file, os.O_RDONLY)
+        switch, far_namespace = self.plan.switch, os.open(self._tap.outside.file, os.O_RDONLY)
         try:
             for end in self.plan.ends:
-                index, far = _FIRST_INDEX + end.port, far_index((switch, end.port))
-                far_end = netlink.FarEnd(far, far_name((switch, end.port)), group=switch)
+                index, far_end = _FIRST_INDEX + end.port, self._tap.new_far_end((switch, end.port))
+                self._far_indexes[end.port] = far_end.interface
                 netlink.add_cable(self._near, index, end.interface, far_namespace, far_end)
-                netlink.make_transparent(self._far, far)
-                netlink.set_mac_address(self._near, index, b"\x02W" + far.to_bytes(4))
+                netlink.make_transparent(self._far, far_end.interface)
+                mac = b"\x02W" + switch.to_bytes(2) + end.port.to_bytes(2)
+                netlink.set_mac_address(self._near, index, mac)
                 netlink.switch_off_offloads(self._near, end.interface)
                 if end in self.plan.edge_ports:  # a host that has other ports is reached by those
                     netlink.ignore_routes_without_carrier(self._near, index)
@@ -87,7 +91,7 @@ class RouterKernel:
         """Returns the ports that have changed."""
         changed = [port for port, is_up in carriers.items() if self._carriers[port] != is_up]
         for port in changed:
-            self._carriers[port], far = carriers[port], far_index((self.plan.switch, port))
+            self._carriers[port], far = carriers[port], self._far_indexes[port]
             if carriers[port]:
                 self.forget_neighbours(port)
             (netlink.bring_up if carriers[port] else netlink.take_down)(self._far, far)
@@ -119,7 +123,6 @@ class RouterKernel:
         """Gives the router a new namespace, so that nothing is left of what its processes have
         done. `news` is then another socket.
         """
-        netlink.delete_cables(self._far, group=self.plan.switch)
         self._until_reboot.close()
         self.inside.renew()
         self._boot()

@@ -15,8 +15,7 @@ from winnow.trace.topologies.topology import Topology
 
 _OWN_ADDRESSES = IPv4Network("100.64.0.0/10")
 _LINKS_IN_A_BYTE = 128
-PORTS_OF_A_ROUTER = 4096
-_HIGHEST_PORT = PORTS_OF_A_ROUTER - 1
+_HIGHEST_PORT = 4095
 _FIRST_ASN = 65000
 
 

@@ -36,6 +36,7 @@ _WINDOW_BYTES = 0xFFFF
 _SEGMENT_SIZE_OPTION, _USUAL_SEGMENT_BYTES = 2, 536
 _FIRST_WAIT_FOR_A_CALL_S, _FIRST_WAIT_S, _LONGEST_WAIT_S = 1.0, 0.2, 120.0  # all as in Linux
 _MOST_REPEATS_OF_A_CALL, _MOST_REPEATS = 6, 15
+_LONGEST_GAP_S = 2.0
 
 
 def _distance(start: int, sequence: int) -> int:
@@ -53,6 +54,10 @@ class _Sender:
         self.arrived = opening.sequence  # and the other router all before this
         self.sent = self.taken
         self.waiting = bytearray()  # what has been delivered, from `arrived` on
+        self.unread = bytearray()  # what has been taken, and waits at a link that is silent
+        self.early: list[Segment] = []
+        self.give_up_at_s = inf  # on the segment that those wait for
+        self.has_spoken = False
         self.ending = 0  # FIN or RESET, once it has sent that
         self.fin_at: int | None = None  # once Winnow has sent that on
         self.repeat_at_s, self.repeats = inf, 0
@@ -118,6 +123,12 @@ class Stream:
     def is_stuck(self) -> bool:
         return self.is_open and any(flow.is_stuck for flow in self._flows)
 
+    @property
+    def holds_news(self) -> bool:
+        """Whether a message is held that is not the first in its direction."""
+        ends = zip(self.ends, self._flows, strict=False)
+        return any(flow.channel.held and end.has_spoken for end, flow in ends)
+
     def take(self, side: int, place: Place, packet: Packet, segment: Segment) -> None:
         """Takes a segment on the first link that it crosses. The caller's side is 0."""
         if self.is_severed:
@@ -131,7 +142,7 @@ class Stream:
             if side and not end.opening:  # it has missed the caller's acknowledgement
                 self._send(other, end, other.sent, ACK)
         elif segment.flags & RESET:
-            self._end(side, RESET)
+            end.ending = RESET
         elif segment.flags & ACK:
             self._note_arrival(other, end, segment)
             self._take_data(side, segment)
@@ -182,27 +193,37 @@ class Stream:
                 del sender.waiting[:count]
 
     def _take_data(self, side: int, segment: Segment) -> None:
-        end, other = self.ends[side], self.ends[1 - side]
-        known = -_distance(end.taken, segment.sequence)
-        if known < 0:
-            # The router has lost some on a dead link, and only its own timer would repeat that.
-            return self.reset()
-        if data := segment.data[known:]:
-            end.taken += len(data)
-            self._flows[side].read(data)
-        if segment.flags & FIN and not end.ending:
-            end.taken += 1
-            self._end(side, FIN)
-        if self.is_open and (known or segment.data or segment.flags & FIN):
-            end.tell(other.sent, ACK)
-        return None
+        """Two cores may hand segments over out of order, so early ones are kept."""
+        end = self.ends[side]
+        if segment.data or segment.flags & FIN or _distance(end.taken, segment.sequence) > 0:
+            end.early.append(segment)
+        elif not _distance(end.taken, segment.sequence):
+            return  # it only acknowledges
+        end.early.sort(key=lambda each: _distance(end.taken, each.sequence))
+        while end.early and (known := -_distance(end.taken, end.early[0].sequence)) >= 0:
+            segment, end.give_up_at_s = end.early.pop(0), inf
+            end.unread += segment.data[known:]
+            end.taken += len(segment.data[known:])
+            if segment.flags & FIN and not end.ending:
+                end.taken, end.ending = end.taken + 1, FIN
+        self._read(side)
+        if self.is_open:
+            end.tell(self.ends[1 - side].sent, ACK)
 
-    def _end(self, side: int, ending: int) -> None:
-        self.ends[side].ending = ending
-        self._flows[side].end()
+    def _read(self, side: int) -> None:
+        """A message is recorded only once it can cross its first link."""
+        end, flow = self.ends[side], self._flows[side]
+        if self._cables.is_silent(end.place):
+            return
+        if data := bytes(end.unread):
+            end.unread.clear()
+            flow.read(data)
+        if end.ending and not flow.sender_is_done:
+            flow.end()
 
     def _deliver(self, end: _Sender, message: bytes) -> None:
         end.waiting += message
+        end.has_spoken = True
         self._on_need(self)
 
     def _send(
@@ -218,7 +239,7 @@ class Stream:
     @staticmethod
     def _has_work(end: _Sender) -> bool:
         is_ending = end.ending == RESET or (end.ending and not end.has_ended)
-        return bool(end.opening or end.waiting or is_ending)
+        return bool(end.opening or end.early or end.unread or end.waiting or is_ending)
 
     def tend(self, now_s: float) -> None:
         """Sends what has been delivered, and repeats what is overdue."""
@@ -232,10 +253,14 @@ class Stream:
         flow = self._flows[side] if self._flows else None
         is_first, is_overdue = end.repeat_at_s == inf, now_s >= end.repeat_at_s
         end.repeats += is_overdue
-        if end.repeats > (_MOST_REPEATS_OF_A_CALL if end.opening else _MOST_REPEATS):
+        if end.early:  # it may have lost one on a dead link, which only its own timer would repeat
+            end.give_up_at_s = min(end.give_up_at_s, now_s + _LONGEST_GAP_S)
+        most_repeats = _MOST_REPEATS_OF_A_CALL if end.opening else _MOST_REPEATS
+        if end.repeats > most_repeats or now_s >= end.give_up_at_s:
             return self.reset()
         if not end.opening:
             assert flow
+            self._read(side)
             self._send_more(end, self.ends[1 - side], flow, is_overdue)
         elif flow and flow.exchange.conditions.is_stalled(self._flows[0].channel):
             return None  # a call that is made across a partition is answered once that has ended
@@ -256,7 +281,7 @@ class Stream:
             for _ in range(2 if at + size >= limit else 1):
                 self._send(end, other, end.arrived + at, ACK | PUSH, data)
             end.sent = max(end.sent, end.arrived + at + len(data))
-        if end.waiting or not end.ending or flow.has_messages_under_way:
+        if end.waiting or flow.has_messages_under_way or not (flow.sender_is_done and self.is_open):
             return
         if end.ending == RESET:
             self._send(end, other, end.sent, RESET | ACK)

@@ -11,13 +11,14 @@ import socket
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import count
 
 from winnow.fabric.wiring import Place
-from winnow.testbed.routers.plan import PORTS_OF_A_ROUTER
-from winnow.testbed.system.netlink import LOOPBACK_INDEX
+from winnow.testbed.system.netlink import LOOPBACK_INDEX, FarEnd
 from winnow.testbed.system.stacks import PrivateStack
 
 _ANY_ETHERTYPE = 3
+_FIRST_INDEX = 1000  # some kernels put tunnels at the first indexes
 _SOL_PACKET, _RING, _STATISTICS, _QUEUE_LONG_FRAMES, _RING_VERSION = 263, 5, 6, 7, 10
 _SECOND_VERSION = 1
 _SLOT_BYTES, _SLOTS_FOR_A_PORT, _FEWEST_SLOTS, _MOST_SLOTS = 2048, 64, 2048, 32768
@@ -30,16 +31,9 @@ _FENCE = bytes(12) + b"\x88\xb5" + bytes(46)
 _FENCE_PATIENCE_MS = 10_000
 
 
-def far_index(place: Place) -> int:
-    return place[0] * PORTS_OF_A_ROUTER + place[1]
-
-
-def far_name(place: Place) -> str:
-    return f"r{place[0]}p{place[1]}"
-
-
 class Tap:
     def __init__(self, outside: PrivateStack, ports: int) -> None:
+        self.outside = outside
         self._socket = outside.make_special(socket.AF_PACKET, socket.htons(_ANY_ETHERTYPE))
         self._slots = min(max(ports * _SLOTS_FOR_A_PORT, _FEWEST_SLOTS), _MOST_SLOTS)
         size_bytes = self._slots * _SLOT_BYTES
@@ -53,12 +47,25 @@ class Tap:
         except OSError:
             self._socket.close()
             raise
+        self._far_ends: dict[Place, FarEnd] = {}
+        self._places: dict[int, Place] = {}  # by the index of each far end
+        self._indexes = count(_FIRST_INDEX)
         self._next_slot = 0
         self._is_fenced = False
         self._has_lost_frames = False
 
     def fileno(self) -> int:
         return self._socket.fileno()
+
+    def new_far_end(self, place: Place) -> FarEnd:
+        """Names the far end of a port. One from before a reboot is ignored from now on, and goes
+        with its router's old namespace. To delete it would hold Winnow up.
+        """
+        if earlier := self._far_ends.get(place):
+            del self._places[earlier.interface]
+        self._places[index := next(self._indexes)] = place
+        self._far_ends[place] = FarEnd(index, f"far{index}")
+        return self._far_ends[place]
 
     def frames(self) -> Iterator[tuple[Place, bytes]]:
         """Yields the frames that have come, each with the port that it has left by."""
@@ -76,10 +83,10 @@ class Tap:
                 self._is_fenced = True
             elif len(frame) < size or status & _LACKS_CHECKSUM:
                 self._has_lost_frames = True
-            elif whose != socket.PACKET_OUTGOING:
+            elif whose != socket.PACKET_OUTGOING and index in self._places:
                 if status & _HAS_TAG:
                     frame = frame[:12] + struct.pack("!HH", tag_kind, tag) + frame[12:]
-                yield divmod(index, PORTS_OF_A_ROUTER), frame
+                yield self._places[index], frame
 
     def frames_under_way(self) -> Iterator[tuple[Place, bytes]]:
         """Also waits for those that the kernel has yet to deal with, as a busy one may put off. A
@@ -97,7 +104,7 @@ class Tap:
 
     def send(self, place: Place, frame: bytes) -> None:
         with suppress(OSError):  # the port has no carrier, or the frame is too long for it
-            self._socket.sendto(frame, (far_name(place), 0))
+            self._socket.sendto(frame, (self._far_ends[place].name, 0))
 
     @property
     def has_lost_frames(self) -> bool:

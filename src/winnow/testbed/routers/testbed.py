@@ -89,7 +89,7 @@ class RouterTestbed(Testbed):
             self._outside = outside.make_special(AF_NETLINK, NETLINK_ROUTE)
             self._overflows = neighbour_overflows(resources.enter_context(self._outside))
             for switch, plan in self._plans.items():
-                kernel = self._kernels[switch] = RouterKernel(plan, outside, namespaces, resources)
+                kernel = self._kernels[switch] = RouterKernel(plan, tap, namespaces, resources)
                 self.poller.watch(kernel.news.fileno(), partial(self._read_news, switch))
                 resources.callback(self._forget_news, switch)
         except OSError as error:

@@ -127,6 +127,8 @@ class RouterWiring(ProcessWiring):
         return lane
 
     def _send(self, lane: _Lane, place: Place, frame: bytes, contents: bytes, label: str) -> None:
+        if self._cables.is_silent(place):
+            return
         if not (lane.channel.held or self.exchange.conditions.is_in_transit(lane.channel)):
             lane.frames.clear()  # those were lost
         lane.frames[id(contents)] = contents, place, frame
@@ -233,6 +235,11 @@ class RouterWiring(ProcessWiring):
             if stream.called and self.poller.now_s - stream.called.at_s >= _LASTING_CALL_S:
                 self._uncalled_ports -= {end.place for end in stream.ends}
         return bool(self._uncalled_ports)
+
+    @property
+    def holds_only_greetings(self) -> bool:
+        holds_a_datagram = any(lane.channel.held for lane in self._lanes.values())
+        return not (holds_a_datagram or any(it.holds_news for it in self._streams.values()))
 
     def why_unfaithful(self) -> str:
         return self._cables.why_unfaithful

@@ -11,7 +11,6 @@ import fcntl
 import os
 import socket
 import struct
-from contextlib import suppress
 from math import inf
 from typing import NamedTuple
 
@@ -24,8 +23,8 @@ _HEADER = struct.Struct("=IHH8x")  # length, type and flags
 _REQUEST, ACKNOWLEDGE, DUMP, CREATE = 0x1, 0x4, 0x300, 0x400
 _ERROR, _DONE = 2, 3
 _NEW_LINK, _GET_LINK, _NEW_ADDRESS, _NEW_ROUTE, _SOCKETS_BY_FAMILY = 16, 18, 20, 24, 20
-_DELETE_LINK, _DELETE_ADDRESS = 17, 21
-_MAC, _NAME, _MTU, _LINK_INFO, _OF_FAMILIES, _GROUP, _NAMESPACE = 1, 3, 4, 18, 26, 27, 28
+_DELETE_ADDRESS = 21
+_MAC, _NAME, _MTU, _LINK_INFO, _OF_FAMILIES, _NAMESPACE = 1, 3, 4, 18, 26, 28
 _KIND, _DATA, _PEER = 1, 2, 1
 _PEER_ADDRESS, _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 1, 2, 1, 4
 _IPV4_SETTINGS, _IGNORE_ROUTES_WITH_LINKDOWN, _IPV6_ADDRESS_MODE, _NO_OWN_ADDRESS = 1, 29, 8, 1
@@ -47,7 +46,6 @@ class SocketDetails(NamedTuple):
 class FarEnd(NamedTuple):
     interface: int
     name: str
-    group: int = 0  # by which it can be deleted
 
 
 def ask(kernel: socket.socket, kind: int, flags: int, body: bytes) -> list[bytes]:
@@ -118,7 +116,7 @@ def add_cable(
     far = far or FarEnd(index, name)
     end = _link(index) + attribute(_NAME, name.encode() + b"\0")
     far_end = _link(far.interface) + attribute(_NAME, far.name.encode() + b"\0")
-    far_end += attribute(_NAMESPACE, far_namespace) + attribute(_GROUP, far.group)
+    far_end += attribute(_NAMESPACE, far_namespace)
     peer = attribute(_PEER, far_end)
     details = attribute(_KIND, b"veth") + attribute(_DATA, peer)
     ask(kernel, _NEW_LINK, ACKNOWLEDGE | CREATE, end + attribute(_LINK_INFO, details))
@@ -149,12 +147,6 @@ def switch_off_offloads(kernel: socket.socket, name: str) -> None:
     """Makes an interface send frames as a wire carries them: with checksums, and cut to size."""
     command = ctypes.create_string_buffer(struct.pack("=II", _SET_CHECKSUM_OFFLOAD, 0))
     fcntl.ioctl(kernel, _ETHTOOL, struct.pack("16sP16x", name.encode(), ctypes.addressof(command)))
-
-
-def delete_cables(kernel: socket.socket, group: int) -> None:
-    """Deletes the pairs whose far ends are here. A request for each would take much longer."""
-    with suppress(OSError):  # there are none
-        ask(kernel, _DELETE_LINK, ACKNOWLEDGE, _link(0) + attribute(_GROUP, group))
 
 
 def add_route(kernel: socket.socket, index: int, host: str, prefix_bits: int, is_own: bool) -> None:

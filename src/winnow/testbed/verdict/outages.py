@@ -94,12 +94,13 @@ class OutageWatch:
 
     def _is_delayed(self) -> bool:
         deployment, exchange = self._deployment, self._deployment.exchange
-        return bool(deployment.cut_channels) or exchange.holds_any or exchange.conditions.is_slow
+        is_held = exchange.holds_any and not deployment.wiring.holds_only_greetings
+        return bool(deployment.cut_channels) or is_held or exchange.conditions.is_slow
 
     def note_sound(self) -> None:
         """Call it when a settle has found no violation. The first call begins the watch."""
-        if self._deployment.target.routers:
-            return  # their hosts have several paths at once, and the watch knows only one
+        if self._deployment.target.routers and self.limit_s == inf:
+            return  # each look sends real packets, which is too much work for a mere figure
         self.longest_s = self.longest_s or 0.0
         self._look()
         self._excused.clear()

@@ -132,6 +132,11 @@ class ProcessWiring(ABC):
     def has_links_without_a_session(self) -> bool:
         return False
 
+    @property
+    def holds_only_greetings(self) -> bool:
+        """Whether each held message only keeps a session from coming up, as a late peer would."""
+        return False
+
     def why_unfaithful(self) -> str:
         """Why the run can have no verdict, if the network did not do what the scenario said."""
         return ""

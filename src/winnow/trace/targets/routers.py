@@ -20,14 +20,14 @@ _DEFAULTS: dict[str, dict[str, object]] = {
     "fuzz": {"finds_silent_hosts": True},
 }
 
-_OF_THE_NETWORK = ("link-down", "switch-down", "port-down", "host-move")
+_OF_THE_NETWORK = ("link-down", "link-silent", "switch-down", "port-down", "host-move")
 _OF_PROCESSES = ("controller-crash", "controller-stop", "controller-pause")
 _OF_MESSAGES = ("partition", "channel-reset", "channel-slow", "drop", "hold")
 _OTHERS = ("run", "apply", "invoke", "settle")
 
 
 def suits_routers(line: Line) -> bool:
-    """Whether routers can have this input. They have no control channel, and get no real frames."""
+    """Whether routers can have this input. They have no control channel, and no host's frames."""
     kind = FAILURE_OF.get(line.do, line.do)
     if kind in _OF_MESSAGES:
         return line.switch is None
@@ -59,8 +59,6 @@ def check_routers(target: Target) -> None:
             raise FlawError(keys, f'a router\'s port "{name}" needs its number ({remedy})')
     if "one-master" in target.check.invariants:
         raise FlawError(("check", "invariants"), 'routers have no master (remove "one-master")')
-    if "hitless" in target.check.invariants:  # it knows one path for a pair of hosts, and no ECMP
-        raise FlawError(("check", "invariants"), '"hitless" cannot judge routers (remove it)')
     if BROADCAST in target.check.traffic:
         raise FlawError(("check", "traffic"), "routers pass no broadcast on (remove it)")
     for name in target.routers.files:

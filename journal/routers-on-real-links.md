@@ -1,0 +1,56 @@
+# Links that carry every frame, and routers that are judged by real packets
+
+## The problem
+
+Winnow followed a model of each router's main table, and its links carried only TCP and UDP between addresses of its own. Eleven detectors took the verdict away where either fell short, and each check found more that they missed.
+At 984b4db8, routers passed whose loopback had too short a mask, or that had strict reverse-path filtering or a blocking IPsec policy. Correct FRR was blamed if it numbered its own links, or left them unnumbered.
+
+## TCP, whose timers run in real time
+
+Only the last design was built, so the others have arguments and no figures.
+
+| Design | Why not, or why |
+|---|---|
+| Pass the real segments, and hold those | The sender repeats them by a timer that is not skipped. It stops after ten, so later messages are never seen. One segment holds several messages, which cannot then be ordered |
+| The same, and skip no time while any is unacknowledged | A silent link, or a hold of 90 s, takes that long |
+| End each connection in a socket of Winnow's, as before, with transparent addresses | Across several links Winnow's socket would have to send through the routers' kernels, and then its own timers run in real time |
+| **Let the kernels shake hands. Acknowledge each segment on its first link, and send the bytes on in new segments, which Winnow repeats by the daemons' clock** | No kernel ever has unacknowledged data. A refused call, a filter on the way and a route that is missing in transit are all real. It is 300 lines, since nothing is congested |
+
+- A receiver puts off its acknowledgement for 40 ms of real time. It does not if it gets a segment twice, so the last of each burst is sent twice.
+- With the machine's BBR, a sender paced its segments in real time, and 3 of 8 tests of long streams saw them out of order. Routers now start with Reno, and early segments are kept.
+- Timestamps, selective acknowledgements and window scaling are taken out of the handshake.
+- What a kernel sends into a link with no carrier never reaches Winnow, and only that kernel's timer would repeat it. Duplicate acknowledgements cannot hurry that, as Linux counts no more of them than it has segments out. So such a connection is reset. That is also what stored traces expect of a flap.
+- A signed segment cannot be made without the key. Such a session passes untouched, and a violation then gives no verdict.
+
+## The kernel's other timers
+
+| Timer | What is done |
+|---|---|
+| The check for a duplicate IPv6 address | It is switched off |
+| ARP's repeats | Winnow repeats an unanswered question whenever the neighbour's kernel changes, and lets questions cross a silent link |
+| A neighbour's entry going stale | Winnow removes it when the carrier comes back, or the neighbour changes its MAC address |
+
+All namespaces of a machine share 1,024 neighbours, which the permanent entries of the old design did not count among. So the expected ones are made in advance as "externally learned", which are exempt too, and a violation has no verdict if the table has overflowed during the run.
+
+## Probes
+
+| Design | Why not, or why |
+|---|---|
+| A namespace for each host, which pings | It says that a packet was lost, but not where. The paths through n stages of equal-cost hops multiply, so no number of flows is known to cover them |
+| Ask the kernel for its route (`ip route get`) | It knows rules and reverse-path filters, but no firewall, bridge or tunnel |
+| **Give each router the packet, and the next router what came out** | Each step is covered by itself. Its answer is remembered until that kernel changes, and the existing walk, evidence and `hitless` work on top |
+
+The routes still say how many next hops to look for, and explain a loss in the words that stored traces have. The probe's TTL and source port are set back at each hop, so that a loop repeats the same frame, also inside a tunnel.
+
+A veth delivers within the sender's system call, so a probe needs no wait. Older kernels may put that work off, so a loss counts only once a frame of Winnow's own has twice gone through the same queue behind it. A probe that comes out later than that takes the verdict from a violation.
+
+## What surprised us
+
+- A test named "correct by a rule" had `ip rule add lookup 7` with a default route in that table. Real packets showed a loop, since the rule also catches the router's own host.
+- Linux 7.3 goes on using the main table after `ip rule del lookup main`, until some other rule is added. A plain namespace does the same. A model would have called that a black hole.
+- FRR's ospfd exits unless its user is root, which showed only in a worker's sandbox. A user who is alone in the run's namespace is now root in each router's.
+- To delete a rebooted router's veths took 186 ms on a loaded machine, and made replays inconclusive. They now go with its old namespace.
+
+## `hitless`
+
+An outage's time does not run while Winnow holds a message, since that may be the repair. FRR's issue 22623 needs a held OPEN, though. So the first message of a session is an exception: to hold it is no different from a neighbour that starts late.
