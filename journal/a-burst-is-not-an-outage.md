@@ -12,7 +12,7 @@
 
 These are single runs of the check's script, with six stores and two coordinators on three cores of a busy machine, and with both chosen changes in place. The second run's refusals all came from the overload rule.
 
-The client used to give up after a minute, and at once if no coordinator answered within 3.6 s. It now waits for a minute for one that has taken its connection, and for ten while the farm says that it is busy, with pauses of up to 8 s.
+The client used to give up after a minute, and at once if no coordinator answered within 3.6 s. It now waits for a minute for one that has taken its connection, and for ten while the farm says that it is busy, with pauses of up to 8 s. So 400 clients that sent to one coordinator at once, over TLS, had all their traces saved in 46 s. A run with 1,000 shared its three cores with a second farm, and was stopped after 200 s with 639 saved.
 
 **Cost.** During a true outage, an overloaded coordinator says `busy` too, so a client hears of the outage later. A command takes a minute, and not 4 s, to give up on a farm whose coordinators are all frozen.
 

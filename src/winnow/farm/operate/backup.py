@@ -321,9 +321,9 @@ async def restore(
             await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
+            await patiently(partial(credentials.carry_over, access, backup, source, keeps_secrets))
             wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
-            await patiently(partial(credentials.carry_over, access, backup, source, keeps_secrets))
             await epochs.decree(access, backup)
     return transfer
 

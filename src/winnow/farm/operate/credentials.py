@@ -23,6 +23,7 @@ from winnow.farm.runtime.service import write_private
 from winnow.farm.storage.access.calls import Caller, Read, Write
 from winnow.farm.storage.access.interface import EMPTY, StoreError, UnavailableError
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
+from winnow.farm.storage.ledger import epochs
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send
 from winnow.farm.storage.ledger.quorum import most_advanced
 from winnow.farm.storage.machines.keys import REVOKED_LOG
@@ -61,15 +62,16 @@ async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: 
     `keeps_secrets` is the operator's word that nothing has been revoked since the backup.
     """
     present = await _read_the_farm(access, backup)
-    has_writes = backup.head is not None and backup.head.version > 0
+    has_writes = _first_append(backup, EMPTY) is not None
     is_in_doubt = (
         has_writes and _has_the_secrets_of(source, access) and not present.has_every_revocation
     )
     if is_in_doubt and not keeps_secrets:
         raise BadInputError(
-            "the ledger was not restored: this farm has lost its own, so a token or a key that was"
-            " revoked after the backup would work again. Run `winnow configure --rotate-secrets`,"
-            " restart every node, and restore again. If nothing was revoked, add --keep-secrets"
+            "the ledger was not restored: too few stores show the farm's own, so a token or a key"
+            " that was revoked after the backup might work again. If that ledger is lost, run"
+            " `winnow configure --rotate-secrets`, restart every node, and restore again. If"
+            " nothing was revoked, add --keep-secrets"
         )
     known, _ = _entries_in(backup, tokens.LOG)
     _append(backup, tokens.LOG, tokens.entries_for_a_restore(present.tokens, known, is_in_doubt))
@@ -92,6 +94,9 @@ async def _read_the_farm(access: Access, backup: Copy) -> _Present:
     damaged: set[str] = set()
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
+        epochs.require_this_release(reports)
+        if len(reports) < access.quorum:
+            raise UnavailableError(f"{_NOT_REPLACED}: too few stores answer (start the others)")
         heads = {name: each.head for name, each in reports.items()}
         while (name := most_advanced(heads)) and (head := heads.pop(name)) and head.version:
             (store,) = (each for each in access.voters if each.name == name)
