@@ -60,7 +60,8 @@ Volumes became plain folders outside the image's overlay, so that they outlast a
 The ways in are a program without the shared clock, a file outside the run, a datagram socket that may lead outside, a timer's overruns under a blocked signal, and coarse stamps on files. The last needs a kernel before 6.13, and was not tested.
 A pass is left alone, which is what [the first attempt](bugs/images-lost-the-shared-clock.md) at 32-bit tools got wrong.
 
-Files count only in `record` and `fuzz`. A worker's sandbox shows none but for its `shared` folders, and a replay's hit is confirmed by its certificate.
+Files count only in `record`, `fuzz` and `replay --target`. A replay of the recorded build brings no news, and a night lists no bug that its certificate lacks.
+A worker's sandbox shows no outside file but for its `shared` folders. Those are not watched: they are how logs and counts get out, so every failure of such a campaign would wait for a search. That is left as a known issue.
 
 ## Slowed timers
 

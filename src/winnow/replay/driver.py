@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from winnow.builds.store import PROVIDED_VARIABLE
 from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import (
     ATTEMPT,
@@ -274,7 +275,11 @@ class Replayer:
         if real_time and not plan.is_neighbour:
             options = replace(options, real_time=True)
         if is_whole and self._target == self._trace.header.target:
-            options = replace(options, recorded_unix_s=self._trace.header.started_unix_s)
+            return replace(options, recorded_unix_s=self._trace.header.started_unix_s)
+        # A failure of another build is news, so it is confirmed as that of a recording is.
+        is_real_time = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
+        if is_whole and self._may_trace and not (is_real_time or PROVIDED_VARIABLE in os.environ):
+            options = replace(options, notes_opened_files=True, settles_doubt=True)
         return options
 
     def _header_for(self, plan: ReplayPlan, kept: Subsequence) -> Header:

@@ -360,6 +360,16 @@ def test_a_controller_that_asks_an_outside_program_through_a_file_is_not_blamed(
     require_clean_on_both_clocks(asks_outside, tmp_path)
 
 
+def test_nor_is_it_blamed_in_the_replay_of_another_builds_trace(
+    asks_outside: Path, tmp_path: Path
+) -> None:
+    buggy, trace = make_target(tmp_path / "old", "def react(switch): 1 / 0"), tmp_path / "run.trace"
+    (buggy / "target.toml").write_text(asks_outside.read_text())
+    assert winnow("record", buggy, "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace)[0] == 1
+    attempt = Replayer(read_trace(trace), load_target(asks_outside)).attempt()
+    assert (attempt.outcome, attempt.violation) == ("missed", None)
+
+
 def _fuzzed(target: Path, trace: Path) -> Summary:
     lines, options = (
         [Line("link-down", a=1, b=2)],

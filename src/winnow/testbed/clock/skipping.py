@@ -23,7 +23,7 @@ from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
-from winnow.testbed.clock.outside_files import shared_among
+from winnow.testbed.clock.shared_files import shared_among
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.output import LINE_BUFFERS
 from winnow.testbed.system.idleness import cpu_waits_s
