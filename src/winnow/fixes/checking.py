@@ -24,9 +24,10 @@ A replay counts only if the bug had its *chance* in it: it was judged, and no ot
 short. Any other is replaced. But if it was spoilt by the new build's own doing, in a way that the
 old build does not share, the bug may only have changed its guise, and the check is inconclusive.
 
-A crash may also change its guise to one that the old build has at times, since any of its last
-lines may be a chance remark. So if the result still brings a crash that differs from the bug's only
-in its log, the new build must have fewer of the two together, with the same confidence.
+A crash may also change its guise to one that the old build has at times. So any crash of the bug's
+process forbids "fixed", unless it is shown to be another: by its status, its stack or its
+exception. If the two differ only in their logs, a count must show it: in each trace that brings the
+other crash, the new build must have fewer of the two together, with the same confidence.
 
 Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
 replays them only when something has gone wrong on the new one:
@@ -241,13 +242,14 @@ class BugCheck:
         assurance, old = self._assurance, trial.of_old
         if trial.hits:  # they are unlike the result's, so see whether the old build has such too
             return SECOND_LOOK
+        to_count = 0
+        if trial.has_crashes_to_count(self._result) and not trial.new_troubles:
+            to_count = _TO_COMPARE_RATES * assurance.replays_to_see(1 / PATIENCE)
         if trial.is_measured:
             pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
             if trial is not self._result:
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
-            elif trial.crashes_in(trial.of_new)[0] and not trial.new_troubles:
-                pairs = max(pairs, _TO_COMPARE_RATES * assurance.replays_to_see(1 / PATIENCE))
-            return max(pairs, assurance.least_clean)
+            return max(pairs, assurance.least_clean, to_count)
         if not self._is_needed(trial):
             return 0
         if trial.kind == "longer-ending":
@@ -262,7 +264,9 @@ class BugCheck:
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in known]
         times = assurance.replays_to_see(max(min(rates, default=_DEPENDABLE), 1 / PATIENCE))
-        return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
+        return to_count or (
+            times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
+        )
 
     def _is_needed(self, trial: PairedReplays) -> bool:
         other = trial.unless_seen_in
@@ -342,16 +346,16 @@ class BugCheck:
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
                 f"{why}, so {passed} clean ones on the new build may be luck"
             )
-        return doubt or self._doubt_about_crashes()
+        return doubt
 
-    def _doubt_about_crashes(self) -> str:
-        result, luck = self._result, 1 - self._assurance.confidence
-        old, new = result.crashes_in(result.of_old), result.crashes_in(result.of_new)
-        if not new[0] or evidence.is_commoner(*old, *new, luck):
+    def _doubt_about_crashes(self, trial: PairedReplays) -> str:
+        luck = 1 - self._assurance.confidence
+        old, new = trial.crashes_in(trial.of_old), trial.crashes_in(trial.of_new)
+        if not trial.has_crashes_to_count(self._result) or evidence.is_commoner(*old, *new, luck):
             return ""
         return (
             f"the new build crashes with the recorded status in {new[0]} of {new[1]} replays of "
-            f"the {result.name}, and the old build in {old[0]} of {old[1]}, so only its last lines "
+            f"the {trial.name}, and the old build in {old[0]} of {old[1]}, so only its last lines "
             "may have changed (if not, record the bug again with a `crash_name`)"
         )
 
@@ -364,7 +368,7 @@ class BugCheck:
             return f"the new build breaks in another way in the {trial.name} ({complaint})"
         hits, passed = hits_among(old), trial.chances_in(new)
         if not (hits or trial.is_measured) and trial.chances_in(old) >= times:
-            return ""  # it says nothing of this bug
+            return self._doubt_about_crashes(trial)  # it says nothing else of this bug
         why = count(new).complaint or count(old).complaint
         if passed < times:
             return f"only {passed} replays of the {trial.name} were conclusive ({why})"
@@ -380,7 +384,7 @@ class BugCheck:
             return f"the new build does too little in the {trial.name}: {lack}"
         if trial is not self._result and trial.result is None and hits and not trial.was_set_up:
             return f"the new build never sends what the {trial.name} needs"
-        return ""
+        return self._doubt_about_crashes(trial)
 
 
 def _ending_survived_s(trial: PairedReplays) -> float:

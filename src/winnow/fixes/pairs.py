@@ -13,6 +13,7 @@ from winnow.fixes import evidence
 from winnow.fixes.counts import count
 from winnow.fixes.reports import Source
 from winnow.replay.attempt import Attempt
+from winnow.trace.crash_names import end_in_two_messages
 from winnow.trace.sameness import has_only_other_causes, is_similar_crash, may_be_same_crash
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
@@ -147,9 +148,28 @@ class PairedReplays:
 
     def crashes_in(self, attempts: list[Attempt]) -> tuple[int, int]:
         """Counts the hits together with the crashes that resemble them, and all judged replays."""
-        missed = (each.violation for each in attempts if each.outcome == "missed")
-        similar = sum(is_similar_crash(self.violation, each) for each in missed if each)
-        return len(hits_among(attempts)) + similar, count(attempts).conclusive
+        crashes = len(hits_among(attempts)) + len(self._similar_among(attempts))
+        return crashes, count(attempts).conclusive
+
+    def _similar_among(self, attempts: list[Attempt]) -> list[Attempt]:
+        missed = (each for each in attempts if each.outcome == "missed")
+        return [
+            it for it in missed if it.violation and is_similar_crash(self.violation, it.violation)
+        ]
+
+    def has_crashes_to_count(self, result: "PairedReplays") -> bool:
+        """Whether the new build has a crash here that only a count can show to be another. The
+        result's count does for all of its own. In other traces, another last message does too.
+        """
+        recorded = self.violation.witnesses[0]
+        return any(
+            self is result
+            or not (
+                evidence.is_known(each, result.of_new)
+                or (each.violation and end_in_two_messages(recorded, each.violation.witnesses[0]))
+            )
+            for each in self._similar_among(self.of_new)
+        )
 
     def is_unlike_the_result(self, attempt: Attempt) -> bool:
         """Says whether this replay, of a minimized trace with its timing varied, shows a mistake

@@ -47,7 +47,7 @@ class SteppingReplayer(Replayer):
     _may_run_twice = False
 
     def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
-        super().__init__(trace, target, Options(real_time=True))
+        super().__init__(trace, target, Options(real_time=True, is_debugged=True))
         self._target = replace(self._target, unfrozen=UNSET)  # to check those would need tracing
         self._guide = guide
 

@@ -277,7 +277,9 @@ class Deployment:
         log, status = list(process.log), process.exit_status
         stale_lines = len(log) - process.fresh_lines
         pattern = self.target.check.crash_name or ""
-        violation = crash_violation(member.id.machine, status, log, name, stale_lines, pattern)
+        violation = crash_violation(
+            member.id.machine, status, log, name, stale_lines, pattern, process.stack
+        )
         process.tail.clear()
         process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:

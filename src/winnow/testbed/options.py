@@ -18,6 +18,9 @@ class Options(Struct, frozen=True):
     seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     follows_real_frames: bool = False  # which `open_run` copies from the header too
     flushes_lines: bool = False  # and this
+    sees_children_die: bool = False  # and this
+    # Whether nothing may trace the controller only to read its crashes, so that a debugger can.
+    is_debugged: bool = False
     # In a replay on the recorded build, when that was recorded. Any newer code is not that build.
     recorded_unix_s: float = 0.0
     # The inputs whose commands may fail. If another does, the run gets no verdict.

@@ -58,7 +58,7 @@ def record(
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
-    header = replace(header, flushes_lines=True, probes_during_faults=True)
+    header = replace(header, flushes_lines=True, probes_during_faults=True, sees_children_die=True)
     summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
     is_in_doubt = summary.doubt and not summary.is_excused
     if options.settles_doubt and is_in_doubt and _comes_back(summary, header, played, options):

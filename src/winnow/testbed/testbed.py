@@ -362,4 +362,5 @@ class Testbed(Deployment):
     def warnings(self) -> tuple[str, ...]:
         doubts = {log.doubt for member in self.supervisor.members for log in member.logs} - {""}
         others = (*self.proxy.complaints(), *self.network.warnings, *sorted(doubts))
+        others += (*self.supervisor.warnings,)
         return (*self.recording.warnings, *others, *self.referee.warnings)

@@ -25,7 +25,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from winnow.trace.crashes import digest_of, is_same_crash
+from winnow.trace.crashes import are_unrelated, digest_of, is_same_crash, without_lambdas_numbers
+from winnow.trace.stacks import BAD_INSTRUCTIONS, compare_stacks
 from winnow.trace.violation import NAMED_BY_WORDS, LastWords, Violation, Witness, Words
 
 _ANY_WORD = "*"
@@ -41,10 +42,13 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
         return is_same_crash(recorded, seen)
     if None not in (then.declared, now.declared) and (then.declared or now.declared):
         return (then.process, then.declared) == (now.process, now.declared)
+    likeness = compare_stacks(then.stack, now.stack)
+    if likeness in ("similar", "another") or are_in_two_functions(then, now):
+        return False
+    if likeness == "same" and then.process == now.process and _needs_no_log(seen.kind, then, now):
+        return True
     if is_one_overflow(recorded, seen):
         return True
-    if len({then.interrupted, now.interrupted} - {""}) > 1:
-        return False
     if is_same_crash(recorded, seen):
         return True
     rewording = {
@@ -59,12 +63,54 @@ def is_one_crash(recorded: Witness, seen: Witness) -> bool:
     return is_same_crash(recorded, replace(seen, last_words=reworded))
 
 
+def _needs_no_log(kind: str, then: LastWords, now: LastWords) -> bool:
+    """Whether one stack is enough. A program may abort in one place for many complaints."""
+    is_abort = kind.startswith("signal") and int(kind.split()[1]) not in BAD_INSTRUCTIONS
+    return not is_abort or then.assertion == now.assertion != ""
+
+
+def are_in_two_functions(then: LastWords, now: LastWords) -> bool:
+    """Goes by the functions that logs have named, which is all that a stored trace may have."""
+    if not then.interrupted or then.interrupted == now.interrupted or then.recursion:
+        return False
+    if now.interrupted or then.stack or not now.stack:
+        return bool(now.interrupted)
+    names = [frame.function.partition("(")[0] for frame in now.stack.top]
+    is_comparable = bool(names) and all(names) and not then.interrupted.startswith("_Z")
+    return is_comparable and then.interrupted not in names
+
+
+def is_shown_to_be_another(recorded: Witness, seen: Witness) -> bool:
+    """Whether two crashes differ in something that no remark and no rebuild can change: the
+    process, its status, its `crash_name`, its stack, or the exception that has ended it.
+    """
+    then, now = _words_of(recorded), _words_of(seen)
+    if are_unrelated(recorded, seen) or compare_stacks(then.stack, now.stack) == "another":
+        return True
+    if then.interrupted and now.interrupted:
+        return then.interrupted != now.interrupted and bool(then.stack and now.stack)
+    exceptions = {without_lambdas_numbers(it.uncaught) for it in (then, now) if not it.recursion}
+    return len(exceptions - {""}) > 1
+
+
+def end_in_two_messages(recorded: Witness, seen: Witness) -> bool:
+    """Whether each crash has a last line that the other never said."""
+    then, now = _words_of(recorded), _words_of(seen)
+    pairs = (then, now), (now, then)
+    return all(one.new_lines and digest_of(one.new_lines[0]) not in two.said for one, two in pairs)
+
+
 def is_one_overflow(recorded: Witness, seen: Witness) -> bool:
     """Whether one recursion has filled the stack in both, whichever function was its last."""
     then, now = _words_of(recorded), _words_of(seen)
     # Two recursions may share a dispatcher, and one may take a branch only at times.
-    fewer, more = sorted((then.recursion, now.recursion), key=len)
-    return then.process == now.process and bool(fewer) and set(fewer) <= set(more)
+    fewer, more = sorted(map(_recursion_of, (then, now)), key=len)
+    return then.process == now.process and bool(fewer) and fewer <= more
+
+
+def _recursion_of(words: LastWords) -> set[str]:
+    frames = words.stack.frames if words.stack and words.stack.is_overflow else ()
+    return {*words.recursion} or {frame.function.partition("(")[0] for frame in frames} - {""}
 
 
 def differ_only_in_noise(recorded: Witness, seen: Witness) -> bool:
@@ -85,6 +131,12 @@ def noise_in_words(recorded: Witness, seen: Witness) -> str:
                 f'The recorded words "{line}" did not come back. Replays said "{template}", with '
                 "new words each time. If the recorded words are not random, this is another bug."
             )
+    if now.stack and compare_stacks(then.stack, now.stack) == "cannot tell" and not now.declared:
+        doubts = (
+            it.stack.doubt if it.stack else "the recording has no stack" for it in (then, now)
+        )
+        why = next(filter(None, doubts), "the two builds are stripped")
+        return f"Winnow cannot tell whether the two crashes came in one place, since {why}."
     if now.absent:
         return (
             f'The recorded line "{now.absent[0]}" did not come back, though the whole trace kept '

@@ -184,6 +184,7 @@ class Reading:
     last_words: LastWords
     error: str  # the line that says what went wrong, as it was printed, or ""
     at: int  # its index in the log
+    function: str = ""  # in which it was raised, if it has a stack
 
 
 def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
@@ -193,7 +194,7 @@ def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
     reading = _read(_entries_of(log), len(log), kind, stale_lines)
     folded = _read(_entries_of(log, unfolds=False), len(log), kind, stale_lines).last_words
     words = replace(_with_folded(reading.last_words, folded), remarks="")
-    return Reading(words, reading.error, reading.at)
+    return Reading(words, reading.error, reading.at, reading.function)
 
 
 def with_details(words: LastWords, log: Sequence[str], stale_lines: int) -> LastWords:
@@ -252,7 +253,7 @@ def _read(entries: Sequence[_LogEntry], lines: int, kind: str, stale_lines: int)
     if not reports:
         return Reading(last_words, "", lines)
     shown = next((each for each in reversed(reports) if each.function), reports[-1])
-    return Reading(last_words, shown.line.strip(), shown.at)
+    return Reading(last_words, shown.line.strip(), shown.at, shown.function)
 
 
 def _with_new_lines(words: LastWords, entries: Sequence[_LogEntry], stale_lines: int) -> LastWords:
@@ -531,7 +532,12 @@ def _words_of(witness: Witness) -> LastWords:
 
 
 def _bare(words: Words) -> str:
-    return _unmasked(words.names)
+    return _unmasked(without_lambdas_numbers(words.names))
+
+
+def without_lambdas_numbers(name: str) -> str:
+    """javac numbers a class's lambdas in their order, so a change elsewhere renumbers them."""
+    return re.sub(r"(\.lambda\$\w+)\$\d+", r"\1", name)
 
 
 def _unmasked(text: str) -> str:

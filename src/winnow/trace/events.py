@@ -142,6 +142,9 @@ class Header(Struct, frozen=True):
     flushes_lines: bool = False
     # Whether a replica is probed before it is cut off even while another fault is in force.
     probes_during_faults: bool = False
+    # Whether a fault in any process of a command is a crash, and not only the command's own exit.
+    # A replay counts that only if its recording did.
+    sees_children_die: bool = False
 
 
 class Summary(Struct, frozen=True):

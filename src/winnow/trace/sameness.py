@@ -27,9 +27,11 @@ from winnow.trace.crash_names import (
     differ_only_in_noise,
     is_one_crash,
     is_one_overflow,
+    is_shown_to_be_another,
     noise_in_words,
 )
-from winnow.trace.crashes import are_unrelated, has_no_words_of_its_own
+from winnow.trace.crashes import has_no_words_of_its_own, without_lambdas_numbers
+from winnow.trace.stacks import compare_stacks
 from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -53,22 +55,20 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
 
 
 def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
-    """Whether two crashes differ, but only in last lines that may be mere remarks, or in the
-    function of a segfault, which a compiler may have inlined.
+    """Whether two crashes differ, but only in last lines that may be mere remarks, or in frames
+    that another build or another path may have changed.
     """
+    if not is_similar_crash(recorded, seen) or same_violation(recorded, seen):
+        return False
     then, now = recorded.witnesses[0], seen.witnesses[0]
-    if (words := now.last_words) and words.interrupted:
-        anywhere = replace(now, last_words=replace(words, interrupted=""))
-        is_near = same_violation(recorded, replace(seen, witnesses=(anywhere,)))
-    else:
-        is_near = has_no_words_of_its_own(then, now)
-    return is_near and not same_violation(recorded, seen)
+    stacks = (each.last_words.stack if each.last_words else None for each in (then, now))
+    return compare_stacks(*stacks) == "similar" or has_no_words_of_its_own(then, now)
 
 
 def is_similar_crash(recorded: Violation, seen: Violation) -> bool:
-    """Whether both are crashes, and only their logs, if anything, tell them apart."""
+    """Whether both are crashes, and nothing shows that they are two."""
     are_crashes = recorded.invariant == seen.invariant == "crash"
-    return are_crashes and not are_unrelated(recorded.witnesses[0], seen.witnesses[0])
+    return are_crashes and not is_shown_to_be_another(recorded.witnesses[0], seen.witnesses[0])
 
 
 def with_followed_first(recorded: Violation, seen: Violation) -> Violation:
@@ -188,7 +188,7 @@ def _has_the_same_words(recorded: Witness, seen: Witness) -> bool:
         names = [recorded.place, seen.place if is_detailed else seen.place.split(BEFORE_DETAIL)[0]]
     else:
         return False
-    less, more = sorted(names, key=len)
+    less, more = sorted(map(without_lambdas_numbers, names), key=len)
     # An exception's message cannot always be read, and is then left out.
     lacks_its_message = recorded.kind == "uncaught" and ": " not in less.partition(" in ")[2]
     is_same = less == more or (lacks_its_message and more.startswith(f"{less}:"))

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.stacks import Stack
 from winnow.trace.targets.target import AT_ONCE, HITLESS
 
 # The kinds of witness whose place is made of the controller's own words, which may be random.
@@ -43,8 +44,12 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     # A hash of each line that the controller is known to live through. An earlier version has None.
     remarks: str | None = None
     absent: tuple[str, ...] = ()  # the recorded lines among those that merely never came back
-    interrupted: str = ""  # the function in which a fatal signal came, if a handler has printed it
-    recursion: tuple[str, ...] = ()  # the functions that called each other until the stack was full
+    stack: Stack | None = None  # if it died of a fault. An earlier version read none
+    assertion: str = ""  # then the line, masked, in which it said that one had failed
+    # The function of Python's in which a fault came. A stored trace may name one of any language.
+    interrupted: str = ""
+    recursion: tuple[str, ...] = ()  # of an exception: the functions that filled the stack
+    uncaught: str = ""  # the type and place of the exception for which its runtime has ended it
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):

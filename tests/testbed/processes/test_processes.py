@@ -48,13 +48,13 @@ def test_no_process_outlives_its_run(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])
-@pytest.mark.parametrize(("real_time", "paused"), [("1", "T"), ("0", "t")])
+@pytest.mark.parametrize(("real_time", "paused"), [("1", "T"), ("1", "t"), ("0", "t")])
 def test_no_process_outlives_a_killed_winnow_not_even_a_paused_or_detached_one(
     tmp_path: Path, kill: Callable[[int, int], None], real_time: str, paused: str
 ) -> None:
     pids = tmp_path / "pids"
     command = [sys.executable, "-c", _ENDLESS_RUN, str(tmp_path), str(pids)]
-    env = os.environ | {"WINNOW_REAL_TIME": real_time}
+    env = os.environ | {"WINNOW_REAL_TIME": real_time, "WINNOW_UNWATCHED": str(int(paused == "T"))}
     with subprocess.Popen(command, cwd=_ROOT, env=env, start_new_session=True) as winnow:
         # A replica has two processes. One that is traced also stops for a moment at other times.
         has_paused = _soon(lambda: sorted(map(_state, _pids(pids))) == ["S", "S", paused, paused])

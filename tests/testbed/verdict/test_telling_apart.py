@@ -291,7 +291,6 @@ def test_an_error_after_a_caught_exception_must_come_back() -> None:
     assert not are_one(*map(crash, logs))
 
 
-@pytest.mark.xfail(reason="it looks like another lambda", raises=AssertionError, strict=True)
 def test_an_exception_in_a_lambda_that_javac_has_renumbered_is_the_same_crash() -> None:
     log = "java.lang.NullPointerException\n\tat C.lambda$port${}(C.java:7)"
     assert are_one(crash(log.format(0)), crash(log.format(1)))

@@ -26,6 +26,7 @@ from typing import NoReturn
 from winnow.testbed.clock.shared_files import shared_among
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.output import LINE_BUFFERS
+from winnow.testbed.system.deaths import tracers_env
 from winnow.testbed.system.idleness import cpu_waits_s
 from winnow.testbed.system.poller import Poller
 from winnow.trace.outcome import Reason
@@ -127,6 +128,7 @@ class SkippingClock:
                     stdin=self._far_end.fileno(),
                     stdout=self._listing,
                     pass_fds=[epoll],
+                    env=tracers_env(),
                     start_new_session=True,  # Ctrl-C is for Winnow alone
                 )
             self._poller.core_waits.include(self._timekeeper.pid, lambda: self._awaited_s)

@@ -6,11 +6,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from winnow.testbed.logs.log_files import CutLine, LinePattern
-from winnow.testbed.logs.uncaught import MOST_LINES, DeathReader, read_uncaught
+from winnow.testbed.logs.uncaught import MOST_LINES, DeathReader, read_uncaught, recursion_in
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.crashes import SHORTENED_LINE, detailed_name_of, masked
-from winnow.trace.signal_dumps import OVERFLOW, endless_recursion
 from winnow.trace.targets.target import NEVER, Target
 from winnow.trace.violation import LastWords, Violation, Witness
 
@@ -94,7 +93,7 @@ class LogWatch:
         witness = Witness(
             kind, prefix + place, text, patterns=sighting.patterns, coarse_place=prefix + coarse
         )
-        if kind == "uncaught" and OVERFLOW.search(text):
-            words = LastWords(witness.place, prefix, recursion=endless_recursion(sighting.lines))
+        if kind == "uncaught" and (recursion := recursion_in(text, sighting.lines)):
+            words = LastWords(witness.place, prefix, recursion=recursion)
             witness = replace(witness, last_words=words)
         return Violation(sighting.invariant, (witness,))

@@ -6,6 +6,7 @@ log for each pattern here.
 """
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 from itertools import takewhile
 from typing import NamedTuple
@@ -59,6 +60,14 @@ _CHAINED = re.compile(r"During handling of the above exception|The above excepti
 _MEMBER = re.compile(r" +(?:\+-)?\+-+ \d+ -+$")
 _BOX = re.compile(r"^ +[|+] ")
 _TOP, _CAUSED_BY = "Traceback (most recent call last):", "Caused by: "
+_OVERFLOW = re.compile(r"\bStackOverflowError\b|Sanitizer: stack-overflow\b")
+_SANITIZERS_FRAME = re.compile(r" +#\d+ 0x\w+ in (?P<function>[^(/]{1,200}?) *(?:[(/]|\S+:\d|$)")
+# How a runtime begins to say that it ends the process: Python, the JVM, Rust, Go, a sanitizer.
+_FATAL_STACK = re.compile(
+    r'  File ".*", line \d+, in (?:<module>|_run_module_as_main)$|Exception in thread "main" '
+    r"|thread 'main' .*panicked at |goroutine \d+ .*\[running\]:$|SUMMARY: \w+Sanitizer: "
+)
+_MOST_FUNCTIONS = 32
 _MOST_CHAINED = 8
 _LONGEST_LINE = 1000
 _LONGEST_ERROR = 200
@@ -131,6 +140,28 @@ def read_uncaught(log: Sequence[str]) -> Uncaught:
     stack = takewhile(lambda line: line[0].isspace() or line.startswith(_CAUSED_BY), lines[1:])
     causes = (at for at, line in enumerate(stack, 1) if line.startswith(_CAUSED_BY))
     return _as_one([first, *(_of_another_runtime(lines[at:], "") for at in causes)], first)
+
+
+def recursion_in(error: str, log: Sequence[str]) -> tuple[str, ...]:
+    """The place of an exception that says that the stack is full: the functions that repeat."""
+    if not _OVERFLOW.search(error):
+        return ()
+    functions = [frame[0] for frame in map(frame_in, log) if frame and frame[1]]
+    functions += [frame["function"] for frame in map(_SANITIZERS_FRAME.match, log) if frame]
+    repeated = (function for function, times in Counter(functions).items() if times > 2)
+    return tuple(sorted(repeated)[:_MOST_FUNCTIONS])
+
+
+def ends_uncaught(log: Sequence[str]) -> bool:
+    """Whether the log ends with an exception that has come up through the program's first frame.
+    One that was caught and logged begins further in.
+    """
+    for line in reversed(log):
+        if _FATAL_STACK.match(line):
+            return True
+        if line == _TOP:
+            break
+    return False
 
 
 def _as_one(chain: Sequence[_Raised], first: _Raised, detail: str = "") -> Uncaught:

@@ -2,16 +2,30 @@
 apart and the same crash can be recognised in a replay (see trace/crashes.py).
 """
 
+import re
+import signal
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from winnow.testbed.logs.log_files import LinePattern
-from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES, read_crash, with_details
-from winnow.trace.signal_dumps import FAULTS, OVERFLOW, endless_recursion, interrupted_function
+from winnow.testbed.logs.uncaught import ends_uncaught, recursion_in
+from winnow.testbed.system.deaths import UNREAD
+from winnow.trace.crashes import (
+    SHORTENED_LINE,
+    TAIL_LINES,
+    frame_in,
+    masked,
+    read_crash,
+    with_details,
+)
+from winnow.trace.stacks import BAD_INSTRUCTIONS, Stack
 from winnow.trace.violation import Violation, Witness
 
 _LONGEST_NAME = 200
+_FAULTS = *BAD_INSTRUCTIONS, signal.SIGILL, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS
+_ASSERTION = re.compile(r"(?i)\bassert(?:ion)?\b.*\bfailed\b|\bcheck failed\b")
+_PYTHONS_STACK = re.compile(r"^Current thread 0x.*:\n((?:  File .*\n)+)", re.MULTILINE)
 
 
 def crash_violation(
@@ -21,33 +35,49 @@ def crash_violation(
     process: str = "",
     stale_lines: int = 0,
     pattern: str = "",
+    stack: Stack | None = None,
 ) -> Violation:
-    """Makes the `crash` violation for a process that exited, from its exit status and its log.
+    """Makes the `crash` violation for a process that ended, from its status, stack and log.
 
     If the controller has several processes, `process` names the one that exited, so that crashes of
     different ones are never taken for the same bug. The first `stale_lines` of the log were printed
     before the latest group of inputs. `pattern` is the target's `crash_name`.
     """
-    kind = _kind_of(exit_status)
+    kind, fresh = _kind_of(exit_status), [line[:SHORTENED_LINE] for line in log[stale_lines:]]
     reading = read_crash(log, kind, stale_lines)
     name, line = _declared_name(pattern, log[stale_lines:]) if pattern else (None, "")
-    who, place, error = (
-        f"replica {replica}",
-        name or reading.last_words.names,
-        line or reading.error,
+    stack = stack or (UNREAD if -exit_status in _FAULTS else None)
+    is_by_its_stack = -exit_status in BAD_INSTRUCTIONS
+    assertion = next(filter(_ASSERTION.search, reversed(fresh)), "") if stack else ""
+    raised = f"{masked(reading.error).partition(': ')[0][:_LONGEST_NAME]} in {reading.function}"
+    words = replace(
+        with_details(reading.last_words, log, stale_lines),
+        process=process,
+        declared=name,
+        stack=stack,
+        assertion="" if is_by_its_stack else masked(assertion)[:_LONGEST_NAME],
+        interrupted=_pythons_function(fresh) if is_by_its_stack else "",
+        recursion=recursion_in(reading.error, fresh),
+        uncaught=raised if reading.function and ends_uncaught(fresh) else "",
     )
+    function = words.interrupted or (stack.function if stack else "")
+    place = (function if is_by_its_stack else "") or words.names or words.assertion or function
+    who, place = f"replica {replica}", name or place
     if process:
         who, place = f"process {process} of {who}", f"{process}: {place}".rstrip(": ")
+    error = line or (words.assertion and assertion.strip()) or reading.error
     text = f"{who} exited with {kind}" + (f": {error}" if error else "")
-    last_words = with_details(reading.last_words, log, stale_lines)
-    interrupted = interrupted_function(log[stale_lines:]) if -exit_status in FAULTS else ""
-    last_words = replace(last_words, process=process, declared=name, interrupted=interrupted)
-    if -exit_status in FAULTS or OVERFLOW.search(reading.error):
-        # A segfault outside the cycle may be any fault at the end of a deep walk.
-        recursion = endless_recursion(log[stale_lines:])
-        if interrupted in ("", *recursion):
-            last_words = replace(last_words, recursion=recursion)
-    return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
+    text += f" ({stack})" if stack and stack.frames else ""
+    return Violation("crash", (Witness(kind, place, text, last_words=words),))
+
+
+def _pythons_function(log: Sequence[str]) -> str:
+    """An interpreter's own stack is alike for all of a program's functions. `faulthandler` prints
+    which of those was running.
+    """
+    stacks = _PYTHONS_STACK.findall("".join(f"{line}\n" for line in log))
+    lines = re.sub(r"(, line \d+) in ", r"\1, in ", "".join(stacks[-1:])).splitlines()
+    return next((name for name, is_own in filter(None, map(frame_in, lines)) if is_own), "")
 
 
 def _declared_name(pattern: str, log: Sequence[str]) -> tuple[str, str]:

@@ -217,9 +217,8 @@ class Member:
             self.id if is_own else self.id._replace(name=COMMANDS)
         )
         flushes = is_own and self.around.options.flushes_lines
-        return Process(
-            words, env, context.folder, poller, clock, on_line, self.id, entrance, flushes, is_own
-        )
+        kind = flushes, is_own, is_own and not self.around.options.is_debugged
+        return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance, *kind)
 
     def _fill_volumes(self, root: ImageRoot) -> None:
         for volume in root.fill_new_volumes():
@@ -234,6 +233,8 @@ class Member:
         if self._root:
             self._root.clear_shared_memory()
         self.process = self.run(self.spec.command, is_own=True, context=self.own_context)
+        seeks_crashes = "crash" in self.around.target.check.invariants
+        self.process.ends_with_any_death = seeks_crashes and self.around.options.sees_children_die
         self.is_alive, self.is_due, self.is_overdue = True, False, False
 
     def kill(self) -> None:
@@ -262,7 +263,7 @@ class Member:
         only the first process gets a signal, which the image may choose, as under Docker.
         """
         if self.process and self.is_alive:
-            self.is_stopping = True
+            self.is_stopping, self.process.ends_with_any_death = True, False
             image = self.spec.image
             number = (image and image.stop_signal) or signal.SIGTERM
             self.process.send_signal(number, is_for_all=not image)

@@ -4,6 +4,7 @@ everything that the command started.
 
 import os
 import resource
+import select
 import signal
 import socket
 import subprocess
@@ -14,19 +15,22 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.clock.skipping import TIMEKEEPER, SkippingClock
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
 from winnow.testbed.system import reaper
+from winnow.testbed.system.deaths import Deaths, can_watch, start_watcher
 from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
+from winnow.trace.stacks import Stack
 
 _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
 _WHOLE_LINES = 100  # the latest of those, which are not shortened
 _KEEP_UP_EVERY_S = 0.01
+_MOST_NEWS_BYTES = 1 << 16
 _REAPER_PATIENCE_S = 30.0
 
 
@@ -48,15 +52,19 @@ class Process:
         entrance: Entrance = WINNOWS_OWN,
         flushes_lines: bool = False,
         is_targets: bool = False,
+        may_watch: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
         All processes that are started with the same `owner` share a monotonic clock, whose speed
         Winnow can change. With `flushes_lines`, they keep no line in a buffer (see output.py).
+        With `may_watch`, their deaths are seen even on the machine's clock (see deaths.py).
         """
         env = with_line_buffers(env) if flushes_lines else env
         # The reaper is traced too, since no time may be skipped while it starts or ends a command.
-        env = {**env, reaper.TRACING_VARIABLE: (tracing := clock.tracing)}
+        tracing = clock.tracing
+        watches = may_watch and not tracing and can_watch(TIMEKEEPER)
+        env = {**env, reaper.TRACING_VARIABLE: f"{os.getpid()}:" if watches else tracing}
         if entrance.words:  # the folder may exist only there
             env[reaper.ENTRANCE_VARIABLE], folder = f"{entrance.words}:{folder}", Path("/")
         self._poller = poller
@@ -76,21 +84,33 @@ class Process:
                 cwd=folder,
                 start_new_session=True,
             )
-        self._lifeline.settimeout(_REAPER_PATIENCE_S)
+            self._lifeline.settimeout(_REAPER_PATIENCE_S)
+            self._watcher = self._start_watcher(reapers_end) if watches else None
         clock.has_untraced_commands |= not tracing
         if tracing:
             clock.adopt(self._reaper.pid, self._lifeline, owner, flushes_lines, is_targets)
         self.probe = IdleProbe(self._reaper.pid)
         self._tethers = Tethers()
         self._report = b""
-        self._is_watched = True
+        self._is_born, self._is_watched = False, True
         self.tail: deque[str] = deque(maxlen=TAIL_LINES)
         self.log: deque[str] = deque(maxlen=_LOG_LINES)
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
+        self.deaths = Deaths()  # of its processes that have died of a fault
+        self.ends_with_any_death = False  # and not only with that of the command's own process
         self.exit_status: int | None = None  # negative for a signal
         self.has_lost_its_reaper = False  # as when a service manager stops all of Winnow
         poller.watch(self._output.descriptor, lambda: self._output.serve(poller))
         poller.watch(self._lifeline.fileno(), self._serve_lifeline)
+
+    def _start_watcher(self, reapers_end: socket.socket) -> "subprocess.Popen[bytes] | None":
+        """The reaper says when a tracer may attach, and waits to hear that it needs no filter."""
+        self._await(self._lifeline.fileno())
+        watcher = start_watcher(TIMEKEEPER, self._reaper.pid, reapers_end)
+        with suppress(OSError):  # it has died, which its socket will tell
+            self._lifeline.send(b"\0")
+            self._lifeline.recv(1, socket.MSG_DONTWAIT)
+        return watcher
 
     @property
     def ending(self) -> str:
@@ -103,6 +123,12 @@ class Process:
     @property
     def ending_and_last_line(self) -> str:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
+
+    @property
+    def stack(self) -> Stack | None:
+        """That of the fault with which the command has ended, if it has ended with one."""
+        deaths = self.deaths.all[:: 1 if self.ends_with_any_death else -1]
+        return next((it.stack for it in deaths if it.status == self.exit_status), None)
 
     @property
     def last_words(self) -> str:
@@ -120,13 +146,13 @@ class Process:
         return self._is_watched and count_awake([self._reaper.pid, *self.pids()]) > 0
 
     def is_idle(self, heard: int) -> bool:
-        if self._is_watched and not self.probe.is_idle(heard):
+        if self.deaths.dying or (self._is_watched and not self.probe.is_idle(heard)):
             return False
         self._tethers.hold_only(self.probe.last_found)
         return True
 
     def _await_birth(self) -> None:
-        if not self._report and self._is_watched:
+        if not self._is_born and self._is_watched:
             self._serve_lifeline()  # waits until the reaper has made the process
 
     def refuse_writes(self, are_refused: bool) -> None:
@@ -181,17 +207,42 @@ class Process:
 
     def _serve_lifeline(self) -> None:
         try:
-            said = self._lifeline.recv(64)
+            said = self._lifeline.recv(_MOST_NEWS_BYTES)
         except OSError:
             said = b""
-        self._report += said
+        self._is_born = True
+        *lines, self._report = (self._report + said).split(b"\n")
+        for line in lines:
+            self.deaths.feed(line)
         if not said:
             self._let_go()
-            self.has_lost_its_reaper = not self._report.strip()
-            self.exit_status = int(self._report.strip() or -signal.SIGKILL)
+            self.has_lost_its_reaper = not (status := self._report.strip()).lstrip(b"-").isdigit()
+            self.exit_status = -signal.SIGKILL if self.has_lost_its_reaper else int(status)
+
+    def see_deaths_out(self) -> None:
+        """Waits for the processes that are held while their stacks are read. They would have died
+        at once, so no input may go in meanwhile.
+        """
+        while self.deaths.dying:
+            with suppress(OSError):  # it has gone
+                self._await(end := os.pidfd_open(self.deaths.dying.pop()))
+                os.close(end)
+            while self._is_watched and _is_readable(self._lifeline.fileno(), 0):
+                self._serve_lifeline()
+            if self.ends_with_any_death and (deaths := self.deaths.all):
+                self.kill()
+                self.exit_status = deaths[0].status
+
+    def _await(self, descriptor: int) -> None:
+        deadline_s = time.monotonic() + _REAPER_PATIENCE_S
+        while not _is_readable(descriptor, _KEEP_UP_EVERY_S) and time.monotonic() < deadline_s:
+            self._poller.keep_up()
 
     def _let_go(self) -> None:
         self._is_watched = False
+        if self._watcher:
+            self._watcher.kill()
+            self._watcher.wait()
         self._poller.forget(self._lifeline.fileno())
         self._lifeline.close()
         self.probe.close()
@@ -208,3 +259,9 @@ class Process:
     def _take_line(self, line: str) -> None:
         self.keep_line(line)
         self._on_line(line)
+
+
+def _is_readable(descriptor: int, within_s: float) -> bool:
+    waiting = select.poll()
+    waiting.register(descriptor, select.POLLIN)
+    return bool(waiting.poll(1000 * within_s))

@@ -23,6 +23,7 @@ class Supervisor:
 
     def __post_init__(self) -> None:
         self.members = [each for machine in self.machines for each in machine.members.values()]
+        self.warnings: dict[str, None] = {}  # of the faults that were not taken for crashes
 
     def start(self, machine: int, process: str | None = None) -> bool:
         """Starts the named process, or all of a machine's, if down. Returns whether any was down.
@@ -74,6 +75,7 @@ class Supervisor:
 
     def tend(self, now_s: float) -> None:
         for member in self.members:
+            self._note_deaths(member)
             member.read_logs()
             if member.has_exited and member.is_stopping:
                 self.crash(*member.id)
@@ -84,6 +86,13 @@ class Supervisor:
                 member.readiness.look(now_s)
             elif member.is_due and self.machines[member.id.machine].may_start(member):
                 self.start_together([member])
+
+    def _note_deaths(self, member: Member) -> None:
+        if (process := member.process) and process.deaths.dying:
+            process.see_deaths_out()
+            for status, stack in () if process.ends_with_any_death else process.deaths.all[:1]:
+                how = f"signal {-status}" if status < 0 else "a fault"
+                self.warnings[f"a process of {member} died of {how} {stack}".rstrip()] = None
 
     def mark_logs(self) -> None:
         """Notes that a group of inputs begins, which all that has been logged so far is before."""

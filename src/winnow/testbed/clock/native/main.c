@@ -3,6 +3,7 @@
  *     timekeeper serve MODE EPOLL UPTIME_FILE private|shared LINE_BUFFERS CLOCK_FILE PORT...
  *                                         standard input is a socket to Winnow, whose these are
  *     timekeeper filter MODE              prints the seccomp filter for a traced command
+ *     timekeeper watch REAPER             keeps no time, and only reports deaths (see watching.c)
  *
  * MODE is "skip", or "pace" for a run in which nothing will be skipped. With "+files" after it, the
  * files that the run opens are listed. CLOCK_FILE is empty unless the run has images (see clock.c).
@@ -10,6 +11,7 @@
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
  */
+#include "deaths.h"
 #include "faults.h"
 #include "timekeeper.h"
 
@@ -299,6 +301,8 @@ int main(int count, char **words)
     }
     if (count == 3 && !strcmp(words[1], "filter"))
         return print_filter();
+    if (count == 3 && !strcmp(words[1], "watch"))
+        return watch_for_deaths(atoi(words[2]));
     fputs("This program is a part of Winnow, which starts it by itself.\n", stderr);
     return 2;
 }

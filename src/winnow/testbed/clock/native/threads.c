@@ -1,4 +1,5 @@
 /* Follows every thread of the run, and deals with its ptrace stops. */
+#include "deaths.h"
 #include "faults.h"
 #include "timekeeper.h"
 
@@ -122,6 +123,17 @@ bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets)
     reaper->is_targets = is_targets;
     reaper->is_reaper = true;
     return true;
+}
+
+/* Tells Winnow through the socket of the reaper above the dying process. */
+static bool is_held_for_a_report(struct thread *thread)
+{
+    while (thread && !thread->is_reaper)
+        thread = find_thread(proc_number(thread->id, "status", "PPid: %ld"));
+    int lifeline = thread && thread->is_targets ? borrow_descriptor(thread->id, STDIN_FILENO) : -1;
+    bool is_held = lifeline >= 0 && begin_report(lifeline);
+    close(lifeline);
+    return is_held;
 }
 
 /* The filter has stopped the thread at the start of a call. */
@@ -290,9 +302,13 @@ static void serve_stop(pid_t id, int signal, int event)
     else if (!event && signal == SIGXFSZ && answer_refused_write(thread))
         signal = 0;
     else if (!event) {
+        if (dies_of_signal(id, signal) && is_held_for_a_report(thread))
+            return;
         tell_of_overruns(thread, signal);
         hide_ignored_signal(thread, signal);
     }
+    if (event == PTRACE_EVENT_SECCOMP && exits_after_fault(id) && is_held_for_a_report(thread))
+        return;
     bool is_in_a_call = thread->wait == WAITING || thread->hand_over_step ||
                         thread->has_result_to_see || thread->swap.call || thread->resumes_socket_wait;
     int passed_on = event || is_at_a_call ? 0 : signal;
@@ -307,6 +323,7 @@ static bool serve_one(pid_t wanted)
     if (id > 0 && WIFSTOPPED(status)) {
         serve_stop(id, WSTOPSIG(status), status >> 16);
     } else if (id > 0) {
+        end_report(id);
         forget(id);
         forget_timers(id, false);
     }

@@ -1,0 +1,160 @@
+/* Notices that a traced process is dying of a fault, and has its stack read while it still has one.
+ *
+ * Many programs catch such a signal, print something, and then raise it again, abort or exit. Others,
+ * such as a JVM, take faults as a part of their work. So the registers of each caught fault are kept,
+ * and count only if the process dies in that fault's handler, or of the same signal.
+ *
+ * system/unwinder.py does the reading, and system/deaths.py reads what the two write to Winnow.
+ */
+#include "deaths.h"
+
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/socket.h>
+
+#define MOST_KEPT 64
+#define MOST_REPORTS 16 /* at a time */
+#define LONGEST_READING_S 20
+#define STACKS_REACH (1 << 16) /* how far from the stack pointer an overflow can strike */
+
+struct fault {
+    pid_t thread, process;
+    int signal;
+    /* A signal that another thread has sent finds this one anywhere, so its stack says nothing. */
+    enum { OWN, OVERFLOW, SENT } origin, earlier_origin;
+    registers place;
+    unsigned long long earlier_at; /* where the thread last caught one, whose handler it may be in */
+};
+
+static struct fault caught[MOST_KEPT], fatal;
+static pid_t stopped; /* the thread that is to end the process, which may not be the one at fault */
+static int status; /* with which it ends, or minus the signal */
+static struct report {
+    pid_t unwinder, thread;
+    int signal;
+} reports[MOST_REPORTS];
+
+static bool is_a_fault(int signal)
+{
+    return signal == SIGSEGV || signal == SIGBUS || signal == SIGFPE || signal == SIGILL ||
+           signal == SIGABRT || signal == SIGTRAP || signal == SIGSYS;
+}
+
+static bool is_raising(long call)
+{
+    return call == SYS_kill || call == SYS_tkill || call == SYS_tgkill || call == SYS_rt_sigprocmask;
+}
+
+static struct fault *caught_by(pid_t thread)
+{
+    return &caught[thread % MOST_KEPT];
+}
+
+/* The caught fault that this signal only repeats. `kill` may have given it to another thread. */
+static struct fault *repeated_by(const struct fault *new)
+{
+    for (int at = 0; at < MOST_KEPT; at++) {
+        struct fault *old = caught_by(new->thread + at);
+        if (old->process == new->process && old->signal == new->signal)
+            return old;
+    }
+    return NULL;
+}
+
+static bool look_at(pid_t thread, int signal, struct fault *fault)
+{
+    stopped = thread;
+    *fault = (struct fault){thread, proc_number(thread, "status", "Tgid: %ld"), signal};
+    if (caught_by(thread)->thread == thread) {
+        fault->earlier_at = caught_by(thread)->place.rip;
+        fault->earlier_origin = caught_by(thread)->origin;
+    }
+    return !ptrace(PTRACE_GETREGS, thread, 0, &fault->place);
+}
+
+bool dies_of_signal(pid_t thread, int signal)
+{
+    siginfo_t about;
+    if (!is_a_fault(signal) || ptrace(PTRACE_GETSIGINFO, thread, 0, &about) ||
+        !look_at(thread, signal, &fatal))
+        return false;
+    bool is_the_kernels = about.si_code > 0;
+    if (is_the_kernels && labs((long)about.si_addr - (long)fatal.place.rsp) < STACKS_REACH)
+        fatal.origin = OVERFLOW;
+    else if (!is_the_kernels && repeated_by(&fatal))
+        fatal = *repeated_by(&fatal);
+    else if (!is_the_kernels && !is_raising(fatal.place.orig_rax))
+        fatal.origin = SENT;
+    long survived = proc_number(thread, "status", "SigCgt: %lx") |
+                    proc_number(thread, "status", "SigIgn: %lx");
+    status = -signal;
+    if (survived >> (signal - 1) & 1)
+        *caught_by(thread) = fatal;
+    return !(survived >> (signal - 1) & 1);
+}
+
+/* Only the stack can show whether the thread is still in that fault's handler. */
+bool exits_after_fault(pid_t thread)
+{
+    registers call;
+    if (caught_by(thread)->thread != thread || ptrace(PTRACE_GETREGS, thread, 0, &call))
+        return false;
+    status = call.rdi & 0xff;
+    return call.orig_rax == SYS_exit_group && status && look_at(thread, 0, &fatal);
+}
+
+static void become_unwinder(int lifeline)
+{
+    const registers *at = &fatal.place;
+    char facts[512];
+    snprintf(facts, sizeof facts, /* the registers are in the order of DWARF */
+             "%d %d %d %d %llu %d %llu %llu %llu %llu %llu %llu %llu %llu %llu %llu %llu %llu %llu "
+             "%llu %llu %llu %llu",
+             fatal.process, status, fatal.thread, fatal.origin, fatal.earlier_at,
+             fatal.earlier_origin,
+             at->rax, at->rdx, at->rcx, at->rbx, at->rsi, at->rdi, at->rbp, at->rsp,
+             at->r8, at->r9, at->r10, at->r11, at->r12, at->r13, at->r14, at->r15, at->rip);
+    dup2(lifeline, STDOUT_FILENO);
+    dup2(open("/dev/null", O_WRONLY), STDERR_FILENO);
+    prctl(PR_SET_TSC, PR_TSC_ENABLE); /* see counter.c */
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    alarm(LONGEST_READING_S);
+    const char *python = getenv("WINNOW_PYTHON") ?: "";
+    execl(python, python, "-I", "-S", getenv("WINNOW_UNWINDER"), facts, NULL);
+    _exit(1);
+}
+
+bool begin_report(int lifeline)
+{
+    char path[64], news[64];
+    int size = snprintf(news, sizeof news, "\ndying %d %d\n", fatal.process, status);
+    send(lifeline, news, size, MSG_NOSIGNAL);
+    struct report *report = reports;
+    while (report < reports + MOST_REPORTS && report->unwinder)
+        report++;
+    snprintf(path, sizeof path, "/proc/%d/mem", fatal.thread);
+    int memory = open(path, O_RDONLY); /* some systems let only its tracer open that */
+    pid_t unwinder = memory < 0 || report == reports + MOST_REPORTS ? -1 : fork();
+    if (unwinder == 0) {
+        dup2(memory, STDIN_FILENO);
+        become_unwinder(lifeline);
+    }
+    close(memory);
+    if (unwinder < 0)
+        return false;
+    kill(fatal.process, SIGSTOP); /* its other threads would have died by now */
+    *report = (struct report){unwinder, stopped, status < 0 ? -status : 0};
+    return true;
+}
+
+void end_report(pid_t ended_child)
+{
+    for (struct report *report = reports; report < reports + MOST_REPORTS; report++)
+        if (report->unwinder == ended_child) {
+            report->unwinder = 0;
+            ptrace(PTRACE_CONT, report->thread, 0, report->signal);
+        }
+}

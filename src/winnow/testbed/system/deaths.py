@@ -1,0 +1,83 @@
+"""Winnow's side of clock/native/deaths.c, which reports each process that dies of a fault.
+
+The timekeeper sees the deaths among the processes that it traces. Any other command of the target
+gets a *watcher*, which traces it for that alone (clock/native/watching.c). Both write to the socket
+of the command's reaper.
+"""
+
+import os
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from winnow.trace.stacks import Stack
+
+# If this is set to 1, no watcher is started, so that a debugger can attach from outside.
+UNWATCHED_VARIABLE = "WINNOW_UNWATCHED"
+UNREAD = Stack(doubt="Winnow could not read its stack")
+
+
+class Death(NamedTuple):
+    status: int  # negative for a signal; otherwise the fault's handler has exited with it
+    stack: Stack
+
+
+class Deaths:
+    """Reads what a tracer has written to one reaper's socket."""
+
+    def __init__(self) -> None:
+        self._statuses: dict[int, int] = {}  # by the process's id, as are the stacks
+        self._stacks: dict[int, Stack] = {}
+        self.dying: list[int] = []  # the processes that nobody has waited for yet
+
+    def feed(self, line: bytes) -> None:
+        match line.split(b" ", 2):
+            case [b"dying", pid, status]:
+                self._statuses.setdefault(int(pid), int(status))
+                self.dying.append(int(pid))
+            case [b"stack", pid, found]:
+                with suppress(msgspec.DecodeError):
+                    self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=Stack))
+
+    @property
+    def all(self) -> list[Death]:
+        """An exit counts only if its stack shows that it came in a fault's handler."""
+        return [
+            Death(status, self._stacks.get(pid, UNREAD))
+            for pid, status in self._statuses.items()
+            if status < 0 or pid in self._stacks
+        ]
+
+
+def tracers_env() -> dict[str, str]:
+    unwinder = str(Path(__file__).with_name("unwinder.py"))
+    return {**os.environ, "WINNOW_PYTHON": sys.executable, "WINNOW_UNWINDER": unwinder}
+
+
+def can_watch(timekeeper: Path) -> bool:
+    return os.environ.get(UNWATCHED_VARIABLE) != "1" and os.access(timekeeper, os.X_OK)
+
+
+def start_watcher(
+    timekeeper: Path, reaper: int, reapers_end: socket.socket
+) -> "subprocess.Popen[bytes] | None":
+    """Returns once the watcher has attached, or failed to. It ends with the reaper."""
+    with suppress(OSError):
+        watcher = subprocess.Popen(
+            [timekeeper, "watch", str(reaper)],
+            stdin=subprocess.DEVNULL,
+            stdout=reapers_end.fileno(),
+            stderr=subprocess.PIPE,
+            env=tracers_env(),
+            start_new_session=True,  # Ctrl-C is for Winnow alone
+        )
+        assert watcher.stderr
+        with watcher.stderr:
+            watcher.stderr.read()
+        return watcher
+    return None
