@@ -1,6 +1,6 @@
 # What four of six cannot bear
 
-Two ways to lose an acknowledged write are still open. This says what was tried for each.
+Two ways to lose an acknowledged write are limits of any design, and [the guarantees](../docs/guarantees.md#two-losses-that-no-design-can-prevent) state them. This says what was tried for each.
 
 ## A short revert beside a bad disk
 
@@ -10,7 +10,7 @@ They see just what they would if there had been no write, and D had restarted wh
 | Option | Result |
 |---|---|
 | With two absent, wait unless all four are sure | Not built. Any restart, or pause of 3 s, during the loss of a zone would stop the farm until the zone is back. [That was a bug](bugs/three-stores-wait-after-a-third-fault.md) of five voters |
-| Wait only if D's disk is plainly empty or damaged | Not built. An old disk looks like a good one |
+| Wait only if D's disk is plainly empty or damaged | Built: see [below](#an-empty-disk-counts-as-absent). An old disk still looks like a good one |
 | Ask five acknowledgements. Let four suffice once each has known for 5 s which two are left out, so that a reverted C still knows it | Built, as `bench/alternatives/a-fifth-acknowledgement.patch`. The write survives |
 
 The third option was measured on six voters in one process, on two loaded cores, twice each:
@@ -39,6 +39,21 @@ C, D, E and F have the same disks and memories in both, so they act alike. R17 s
 `lose_two_as_a_long_cut_heals` in `test_reverts.py` plays both. So the choice is between R17, and counting a short revert as both bad disks. The guarantees do the second.
 
 Five voters do not have this fault, since they wait with two absent.
+
+## An empty disk counts as absent
+
+The two histories above are alike only if D's disk is old. If it is empty or damaged, the four can see that it proves nothing. We had let it fill a quorum all the same.
+
+Now at most two voters may be absent, empty or damaged when an epoch starts. The others then include two that acknowledged each write, so one unnoticed fault is borne beside any number of plain ones. This replaced the special rule for more than two plainly bad disks.
+
+| Option | Result |
+|---|---|
+| Only move such a store from "in doubt" to "absent" in the old sum | Does nothing: three absent and none in doubt is still under a majority of six |
+| The same, and still suspect two of the stores in doubt | After a power cut that empties two disks, all six answer and would wait for an operator. That breaks R15 within its two bad disks |
+| Keep the old sum, and also allow at most two missing | Chosen. In the model, one unnoticed revert beside two empty disks loses nothing, and without the rule it loses a write |
+
+It costs two cases in which the farm went on and now waits, both with three machines out: three running stores with an empty fourth, and five after a power cut of which two are empty.
+The model's checks of replaced machines used to empty two disks at the end. They now put them back to the first epoch, since empty disks no longer show that the guard against old machines is needed.
 
 ## Old machines that were declared erased
 

@@ -23,7 +23,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
     """A part of a configuration file. People edit these, so an unknown key is an error."""
 
 
-class StoreAddress(Section, frozen=True):
+class StoreAddress(Section, frozen=True, omit_defaults=True):
     name: str
     host: str
     client_port: int
@@ -39,10 +39,18 @@ class StoreAddress(Section, frozen=True):
     zone_revision: int = 0  # rises whenever `zone` is changed, so that nodes can tell the later one
     zone_changes: tuple[str, ...] = ()  # a random id of each command that has set it, sorted
     host_checksum: int = 0  # of the host that was given this identity. It shows an edit by hand
+    former_hosts: tuple[str, ...] = ()  # from which its disk has moved. Only the stores write this
+
+    @property
+    def issued_identity(self) -> str:
+        """As `winnow configure` gave it. It stays with the disk when that moves."""
+        return f"{self.name}/{self.incarnation}/{self.key}"
 
     @property
     def identity(self) -> str:
-        return f"{self.name}/{self.incarnation}/{self.key}"
+        """Each move changes it, so that a disk and a copy of it never both count."""
+        moves = f"/{len(self.former_hosts)}/{self.host_checksum}" if self.former_hosts else ""
+        return self.issued_identity + moves
 
     @property
     def machine(self) -> str:

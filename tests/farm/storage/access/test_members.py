@@ -14,6 +14,7 @@ from winnow.farm.storage.access.members import (
     HeardMembers,
     Members,
     bound_to_its_host,
+    moved,
     save_members,
     saved_members,
     with_a_new_identity,
@@ -34,8 +35,18 @@ def test_lists_of_stores_merge_to_the_same_in_any_order() -> None:
 
 
 def test_a_node_keeps_its_own_address_for_a_machine_that_was_not_replaced() -> None:
-    moved = Members(tuple(replace(store, host="b") for store in STORES), 6)
-    assert moved.merged_with(SIX) == moved
+    aliased = Members(tuple(replace(store, host="b") for store in STORES), 6)
+    assert aliased.merged_with(SIX) == aliased
+
+
+def test_the_last_move_of_a_store_counts_in_any_order_and_over_any_file() -> None:
+    first = moved(STORES[0], replace(STORES[0], host="b"))
+    second = moved(first, replace(STORES[0], host="c"))
+    for order in itertools.permutations((SIX, Members((first,)), Members((second,)))):
+        heard = HeardMembers(SIX.applied_to(Access("farm", (), "worker", "")))
+        *_, members = map(heard.add, order)
+        assert members.named("store1") == second
+        assert not members.includes(first.identity) and not members.includes(STORES[0].identity)
 
 
 def test_a_damaged_list_of_stores_is_taken_for_no_list(tmp_path: Path) -> None:
@@ -44,7 +55,7 @@ def test_a_damaged_list_of_stores_is_taken_for_no_list(tmp_path: Path) -> None:
     assert saved_members(tmp_path, "another") == Members()
     (path,) = tmp_path.iterdir()
     for damaged in (
-        path.read_bytes().replace(b'"incarnation":0', b'"incarnation":8'),
+        path.read_bytes().replace(b'"blob_port":4', b'"blob_port":8'),
         b"",
         b"\xff",
     ):

@@ -16,6 +16,7 @@
  *               A crashed store does no more than a slow one until it returns, and at a fence it
  *               counts for no more. So each crash is put off until the moment of the store's return
  *   BAD_DISKS   empty or old at a time
+ *   ONLY_EMPTY  1 if no bad disk is old, so that each shows what it is
  *   REVERTS     of a store with its memory, by any length of time, which nobody notices
  *   LONG_REVERTS which their stores notice before anyone counts on them. Each is a bad disk too
  *   TRIES       to start an epoch, of which WORDS may be an operator's (`--go-on`)
@@ -27,9 +28,11 @@
  *   GROWTH      1 if a sixth voter is added
  *   REPLACEMENT how many voters are replaced, at most 2. Their old machines run on, with any disks,
  *               and a new machine's disk counts as bad until it has caught up
+ *   MOVES       1 if each of those is a move: the new machine brings any copy of the old one's disk
  *   QUICK_TRIES 1 to keep three tries within reach. Each but the last is made with the next list.
- *               None fails, and disks go bad only just before the last, by being emptied. The
- *               check ends at that try, and each must take its copy from the last epoch that ran
+ *               None fails, and disks go bad only just before the last, by going back to the
+ *               first epoch. The check ends at that try, and each must take its copy from the last
+ *               epoch that ran
  *
  * Safety is the assertions and the last lines of this file. With -DPROGRESS, the faults end at some
  * moment, with LOST stores gone for good, and the others must then come to run with one ledger.
@@ -76,7 +79,7 @@ byte fresh_epoch, fresh_ledger;             /* what the fresh write showed to an
 mtype step = idle;
 byte try = 1, best_epoch, best_ledger;
 byte known_list;                            /* to whoever makes the try. It may not be admitted */
-byte in_doubt, sound, unheard;              /* how many stores were so at the fence */
+byte in_doubt, sound, unheard, blank;       /* how many stores were so at the fence */
 bool is_risky, is_admitting, is_sixth_in_doubt;
 
 byte acknowledged, set_aside;               /* sets of writes */
@@ -207,6 +210,12 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #else
 #define HELD_BY(list) MAJORITY_OF(list)
 #endif
+/* Two voters that have a ledger must be among any four that acknowledged a write. */
+#ifdef WITHOUT_COUNTING_THE_EMPTY_AS_ABSENT
+#define FEW_ARE_MISSING true
+#else
+#define FEW_ARE_MISSING (VOTERS_IN(known_list) - COUNT(TAKES_PART) + blank <= 2)
+#endif
 #define SUFFICE(list, heard, doubted) (VOTERS_IN(list) - (heard) + SUSPECTS(doubted) < HELD_BY(list))
 
 #define TAKES_PART(s) store[s].takes_part
@@ -246,7 +255,7 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #define ARE_FORMER_VOTERS (COUNT(TAKES_PART_OF_FORMER) == COUNT(TAKES_PART))
 
 inline forget_the_answers() {
-    best_epoch = 0; in_doubt = 0; sound = 0; unheard = 0; is_sixth_in_doubt = false
+    best_epoch = 0; in_doubt = 0; sound = 0; unheard = 0; blank = 0; is_sixth_in_doubt = false
 }
 
 inline give_up() {
@@ -264,7 +273,8 @@ inline give_up() {
 #define HAS_MEMORY(s) (store[s].is_sure || store[s].is_fenced || IS_ADMITTED(s))
 #define HAS_MEMORY_TOO(s) (HAS_MEMORY(s) && (s) > _pid && (s) > one)
 #define IS_BAD(s) store[s].is_bad
-#define WAS_HELD(epoch) (decided[epoch] != 0 && (epoch == 0 || IS_LISTED(i, list_of[epoch])))
+#define WAS_HELD(epoch) (decided[epoch] != 0 && (epoch == 0 || IS_LISTED(i, list_of[epoch]) || \
+                         MOVES && store[i].lists > 1 << list_of[epoch]))
 #define WAS_HELD_THEN(ledger) (decided[one] >> (ledger) & 1)
 
 #define MAY_GO_BAD(s) (IS_REPLACED(store[s]) || COUNT(IS_BAD) - store[s].is_bad < BAD_DISKS)
@@ -398,7 +408,7 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
  * at once. An old disk differs from an empty one only at the fence. */
 inline answer_the_fence(it) {
     if
-    :: (it.is_bad || IS_REPLACED(it)) && it.epoch == 0 && !QUICK_TRIES -> go_back()
+    :: (it.is_bad && !ONLY_EMPTY || IS_REPLACED(it)) && it.epoch == 0 && !QUICK_TRIES -> go_back()
     :: else
     fi;
 #ifndef WITHOUT_STOPPING_AT_THE_FENCE
@@ -412,7 +422,7 @@ inline answer_the_fence(it) {
         best_epoch = it.epoch; best_ledger = it.ledger
     :: else
     fi;
-    in_doubt = in_doubt + !it.is_sure; sound = sound + !it.is_bad;
+    in_doubt = in_doubt + !it.is_sure; sound = sound + !it.is_bad; blank = blank + !it.epoch;
     is_sixth_in_doubt = is_sixth_in_doubt || (GROWTH && it.lists == LISTS_FROM(1) && !it.is_sure);
 }
 
@@ -439,7 +449,8 @@ inline begin(is_word) {
     list_of[try] = (ADMIT_THE_LIST -> known_list : list_of[best_epoch]);
     if
     :: COUNT(TAKES_PART) >= QUORUM_OF(known_list) && (ADMIT_THE_LIST || ARE_FORMER_VOTERS) &&
-       (is_word || SUFFICE(known_list, COUNT(TAKES_PART), in_doubt) && SUFFICE_FOR_THE_BEST) ->
+       (is_word || FEW_ARE_MISSING && SUFFICE(known_list, COUNT(TAKES_PART), in_doubt) &&
+                   SUFFICE_FOR_THE_BEST) ->
         assert(!QUICK_TRIES || has_run >> best_epoch == 1);
         is_admitting = UNFIT && list_of[try] != list_of[best_epoch];
         /* A word that rests on fewer than three sound disks gives up what only others hold. */
@@ -489,6 +500,7 @@ inline take_the_step() {
 #define IS_THERE(s) (store[s].state != gone)
 #define IS_STUCK(s) (store[s].state == stuck)
 #define IS_SURE(s) store[s].is_sure
+#define HAS_A_LEDGER(s) (IS_THERE(s) && !store[s].is_bad)
 #define RUNS_WITH(it, s) (store[s].state == running && store[s].epoch == store[it].epoch)
 #define HAS_A_QUORUM(it) (RUNS_WITH(it, 0) + RUNS_WITH(it, 1) + RUNS_WITH(it, 2) + \
     RUNS_WITH(it, 3) + RUNS_WITH(it, 4) + (VOTERS > 5 && RUNS_WITH(it, VOTERS - 1)) >= QUORUM_OF(0))
@@ -525,7 +537,7 @@ active proctype convener() {
 #if QUICK_TRIES
     :: atomic { step == idle && try == TRIES ->
         are_disks_failing = true; select (one : 0 .. MACHINES - 1);
-        if :: MAY_GO_BAD(one) -> empty_the_disk(store[one]) :: else fi;
+        if :: MAY_GO_BAD(one) -> empty_the_disk(store[one]); store[one].epoch = 1 :: else fi;
         done() }
 #endif
 #if WORDS
@@ -544,7 +556,7 @@ active proctype convener() {
         done() }
     :: atomic { step != idle && !is_calm && !QUICK_TRIES -> give_up(); done() }
 #ifdef PROGRESS
-    /* Any five go on. So does a quorum, if three of it are sure. */
+    /* Four good disks go on if five stores are there, or if three of them are sure. */
     :: atomic { !is_calm ->
         do
         :: COUNT(IS_THERE) > VOTERS - LOST ->
@@ -552,7 +564,8 @@ active proctype convener() {
         :: else -> break
         od;
         if
-        :: COUNT(IS_THERE) >= 5 || COUNT(IS_SURE) >= 3 -> is_calm = true
+        :: COUNT(HAS_A_LEDGER) >= VOTERS - 2 && (COUNT(IS_THERE) >= 5 || COUNT(IS_SURE) >= 3) ->
+            is_calm = true
         :: else -> EACH { store[i].state = (IS_THERE(i) -> store[i].state : waiting) }
         fi;
         done() }

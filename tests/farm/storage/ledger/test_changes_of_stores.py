@@ -17,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, until
+from tests.farm.storage.ledger.saving import ENTRIES, entries_of, save_things
 from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
 from winnow.farm.operate.backup import back_up
 from winnow.farm.operate.certificates import Authority
@@ -27,6 +28,7 @@ from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.blobs.placement import homes_of
+from winnow.farm.storage.ledger.epochs import decree
 from winnow.trace.hashing import blob_id
 
 pytestmark = pytest.mark.anyio
@@ -204,13 +206,41 @@ async def test_a_clone_of_a_store_on_a_host_that_was_edited_by_hand_is_refused(s
     assert await comes_to_serve(log)  # now the store has only moved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a store that moved")
 async def test_a_store_that_returns_after_its_clone_has_started_is_refused(six: Rig) -> None:
     original = await copy_to_a_host_that_is_edited_by_hand(six)
     six.start("store1")
     await until(lambda: "serves blobs" in six.farm.log_of("store1").read_text(), 60)
     with original.running():
         assert not await comes_to_serve(original.log)
+
+
+async def test_a_move_is_committed_and_outlasts_restarts_of_the_original(six: Rig) -> None:
+    await save_things(six)
+    original = await copy_to_a_host_that_is_edited_by_hand(six)
+    six.start("store1")
+    await six.whole(*six.stores)  # though the other stores have the old file
+    await six.kill("store1")
+    for _ in range(2):
+        original.log.write_text("")
+        with original.running():
+            await original.says("has moved to 127.0.0.2")
+    six.start("store1")
+    await six.whole(*six.stores)
+    await six.kill("store2", "store3")
+    assert await entries_of(six) == ENTRIES
+
+
+async def test_stores_that_all_move_at_once_go_on_at_the_operators_word(six: Rig) -> None:
+    """Their originals could be running as a farm of their own."""
+    await save_things(six)
+    await six.kill(*six.stores)
+    stores = six.farm.config().store.access.stores
+    six.reconfigure(stores=tuple(replace(store, host="127.0.0.2") for store in stores))
+    six.start(*six.stores)
+    await six.wait_for(lambda report: "waiting for an operator" in report.detail, *six.stores)
+    await decree(six.farm.config().store.access)
+    await six.whole(*six.stores)
+    assert await entries_of(six) == ENTRIES
 
 
 async def test_nodes_with_a_new_file_go_by_the_record_though_no_store_ran_as_they_started(

@@ -47,7 +47,9 @@ def reports_of(states: str, voter_count: int | None = None) -> dict[str, Report]
         ("eeeee-", "waiting for store6"),
         ("eeerr-", "waiting for store6"),
         ("eeerrr", "waiting for an operator"),
-        *((states, None) for states in ("ssss--", "ssse--", "rrrrr-", "edrrr-", "eeeeee")),
+        *((states, None) for states in ("ssss--", "rrrrr-", "errrr-", "edrrrr", "eeeeee")),
+        ("ssse--", "waiting for store5, store6"),
+        ("edrrr-", "waiting for store6"),
     ],
 )
 def test_an_epoch_starts_unaided_only_if_a_sound_disk_must_have_each_write(
@@ -83,7 +85,7 @@ def test_two_stores_that_are_in_touch_only_with_each_other_are_not_taken_for_sur
 
 def test_a_sixth_voter_is_no_witness_to_what_three_of_five_have_acknowledged() -> None:
     assert "waiting for store1" in str(obstacle(SIX, reports_of("-rrrre", voter_count=5)))
-    assert obstacle(SIX, reports_of("--ssse", voter_count=5)) is None
+    assert obstacle(SIX, reports_of("-sssse", voter_count=5)) is None
 
 
 def test_a_new_machine_is_admitted_only_by_a_quorum_of_the_former_voters() -> None:

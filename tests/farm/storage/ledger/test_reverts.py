@@ -268,7 +268,6 @@ async def test_a_short_revert_beside_an_old_disk_loses_nothing_to_two_laggards(
             assert "forgotten" in await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=True)
 
 
-@pytest.mark.xfail(reason="it looks like a restart", raises=AssertionError, strict=True)
 async def test_a_short_revert_beside_an_empty_disk_loses_nothing_to_two_laggards(
     tmp_path: Path,
 ) -> None:
@@ -286,3 +285,5 @@ async def test_a_short_revert_beside_an_empty_disk_loses_nothing_to_two_laggards
         farm.cut_off([leader, holder])
         with contextlib.suppress(TimeoutError):
             assert await farm.entries(reverted, within_s=20) == ["before", "forgotten"]
+        farm.cut_off([leader])
+        assert await farm.entries(reverted, RESUMPTION_S) == ["before", "forgotten"]

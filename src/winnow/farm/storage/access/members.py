@@ -9,7 +9,7 @@
 To any other node, the list in its file only says where to ask for the record.
 
 A store may have missed a change, or have been given an old disk. So of two versions, the later
-incarnation and zone of each store count, and the higher number of voters:
+incarnation, move and zone of each store count, and the higher number of voters:
 
     store3's disk      store2 is incarnation 0 at host a   five voters
     store4's report    store2 is incarnation 1 at host b   six voters
@@ -64,7 +64,7 @@ class Members(Struct, frozen=True):
         return [store.name for store in self.voters if self.has_an_old_machine(store)]
 
     def has_an_old_machine(self, store: StoreAddress) -> bool:
-        return store.is_a_replacement and store.identity not in self.sole
+        return store.is_a_replacement and store.issued_identity not in self.sole
 
     def lists(self, store: StoreAddress) -> bool:
         """Whether this very machine is a voter, and not another that was given its identity."""
@@ -77,6 +77,19 @@ class Members(Struct, frozen=True):
     def includes(self, identity: str) -> bool:
         return any(store.identity == identity for store in self.stores)
 
+    def has_issued(self, store: StoreAddress) -> bool:
+        """Whether this store is a member, at its present host or at any other."""
+        return any(each.issued_identity == store.issued_identity for each in self.stores)
+
+    def has_moved_from(self, store: StoreAddress) -> bool:
+        """Whether this store's disk, or a copy of it, has left the host that `store` names."""
+        return any(_has_left(each, store) for each in self.stores)
+
+    def with_the_member(self, store: StoreAddress) -> "Members":
+        """Puts `store` in the place of the member of that name, even if that is a later one."""
+        stores = (store if each.name == store.name else each for each in self.stores)
+        return structs.replace(self, stores=tuple(stores))
+
     def merged_with(self, other: "Members") -> "Members":
         """Adds what `other` knows. A machine that both list keeps the address that it has here."""
         stores = {store.name: store for store in self.stores}
@@ -84,19 +97,20 @@ class Members(Struct, frozen=True):
             ours = stores.setdefault(theirs.name, theirs)
             if (theirs.incarnation, theirs.key) > (ours.incarnation, ours.key):
                 stores[theirs.name] = theirs
-            elif theirs.identity == ours.identity:
+            elif theirs.issued_identity == ours.issued_identity:
                 later = max(ours, theirs, key=_rank_of_zone)
+                placed = max(ours, theirs, key=_rank_of_host)
                 stores[ours.name] = structs.replace(
-                    ours,
+                    ours if placed.identity == ours.identity else placed,
                     zone=later.zone,
                     zone_revision=later.zone_revision,
                     zone_changes=tuple(sorted({*ours.zone_changes, *theirs.zone_changes})),
-                    host_checksum=max(ours.host_checksum, theirs.host_checksum),
+                    host_checksum=placed.host_checksum,
                 )
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
         )
-        identities = (store.identity for store in stores.values())
+        identities = (store.issued_identity for store in stores.values())
         sole = tuple(each for each in identities if each in self.sole or each in other.sole)
         return Members(tuple(stores.values()), voter_count, sole)
 
@@ -106,7 +120,7 @@ class Members(Struct, frozen=True):
         So changes count in the order in which they reach the record, and each counts only once.
         """
         stores = []
-        for theirs in (store for store in listed.stores if self.includes(store.identity)):
+        for theirs in filter(self.has_issued, listed.stores):
             ours = self.named(theirs.name)
             if {*theirs.zone_changes} - {*ours.zone_changes}:
                 revision = max(theirs.zone_revision, ours.zone_revision + 1)
@@ -120,17 +134,19 @@ class Members(Struct, frozen=True):
         """
         theirs = {(store.name, store.incarnation): store for store in farm.stores}
         stores = (
-            ours
-            if farm.includes(ours.identity)
-            else theirs.get((ours.name, ours.incarnation), ours)
+            ours if farm.has_issued(ours) else theirs.get((ours.name, ours.incarnation), ours)
             for ours in self.stores
         )
         return structs.replace(self, stores=tuple(stores))
 
     def at_the_addresses_in(self, listed: "Members") -> "Members":
-        """Two nodes may reach one machine by different addresses, so each keeps its file's."""
-        addresses = {store.identity: store for store in listed.stores}
-        stores = (_at_the_address_of(addresses.get(it.identity, it), it) for it in self.stores)
+        """Two nodes may reach one machine by different addresses, so each keeps its file's,
+        unless the store has moved away from that.
+        """
+        addresses = {it.issued_identity: it for it in listed.stores if not self.has_moved_from(it)}
+        stores = (
+            _at_the_address_of(addresses.get(it.issued_identity, it), it) for it in self.stores
+        )
         return structs.replace(self, stores=tuple(stores))
 
     def applied_to(self, access: Access) -> Access:
@@ -154,6 +170,20 @@ def _rank_of_zone(store: StoreAddress) -> tuple[bool, int, str]:
     return bool(store.zone_changes), store.zone_revision, store.zone
 
 
+def _rank_of_host(store: StoreAddress) -> tuple[int, int]:
+    return len(store.former_hosts), store.host_checksum
+
+
+def _has_left(recorded: StoreAddress, store: StoreAddress) -> bool:
+    is_the_same = recorded.issued_identity == store.issued_identity
+    return is_the_same and store.machine in recorded.former_hosts and not is_at(recorded, store)
+
+
+def is_at(recorded: StoreAddress, store: StoreAddress) -> bool:
+    """Whether the record binds this store to the host that `store` names."""
+    return bound_to_its_host(store).host_checksum == recorded.host_checksum
+
+
 def _at_the_address_of(listed: StoreAddress, store: StoreAddress) -> StoreAddress:
     fields = ("host", "client_port", "route_port", "ledger_port", "blob_port")
     return structs.replace(store, **{field: getattr(listed, field) for field in fields})
@@ -163,10 +193,16 @@ def bound_to_its_host(store: StoreAddress) -> StoreAddress:
     return structs.replace(store, host_checksum=zlib.crc32(store.machine.encode()))
 
 
+def moved(former: StoreAddress, to: StoreAddress) -> StoreAddress:
+    """The same store once its disk has moved to another address."""
+    store = bound_to_its_host(_at_the_address_of(to, former))
+    return structs.replace(store, former_hosts=(*former.former_hosts, former.machine))
+
+
 def with_a_new_identity(store: StoreAddress) -> StoreAddress:
     """Issues the identity of the machine that takes this one's place."""
     incarnation, key = store.incarnation + 1, secrets.token_hex(8)
-    store = bound_to_its_host(store)
+    store = structs.replace(bound_to_its_host(store), former_hosts=())
     return structs.replace(store, incarnation=incarnation, key=key, is_a_replacement=True)
 
 

@@ -37,7 +37,7 @@ class Refill:
         self.awaited: tuple[str, ...] = ()  # the stores for whose old machines it waits
         self._may_be_one_of_three = True
         # The identities of the replacements that were members when this store began.
-        self.began_with = tuple(it.identity for it in members.stores if it.is_a_replacement)
+        self.began_with = tuple(it.issued_identity for it in members.stores if it.is_a_replacement)
         if names:
             self.began_with = ()
             with contextlib.suppress(OSError):
@@ -89,6 +89,7 @@ class Refill:
         doubtful = empty | silent
         self._may_be_one_of_three = len(doubtful) >= COPIES and bool(doubtful & replaced)
         # The other stores of a new farm wait for the replaced ones, so each of those sees this.
-        as_new = {it for it in empty if members.named(name).identity in stocks[it].began_with}
+        own = members.named(name).issued_identity
+        as_new = {it for it in empty if own in stocks[it].began_with}
         if name in replaced and {store.name for store in members.voters} - replaced <= as_new:
             self.end()

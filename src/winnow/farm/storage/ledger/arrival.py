@@ -5,6 +5,9 @@ time, by a crash for example. From its file it takes only what the operator has 
 members: their zones, and which are erased.
 
 A store with an empty disk cannot tell by itself which of the two it is, so it asks the voters.
+
+A disk that starts at another host enters a *move*, which gives its store a new identity. The voters
+admit that like any new machine (see quorum.py), and the original of a copied disk is shut out.
 """
 
 import asyncio
@@ -18,7 +21,14 @@ from msgspec import structs
 from winnow.farm.config import Access, StoreAddress, StoreConfig, host_and_port
 from winnow.farm.storage.access.calls import PROTOCOL, REPORT_S, SILENCE_S, Caller, Report
 from winnow.farm.storage.access.interface import StoreError
-from winnow.farm.storage.access.members import Members, bound_to_its_host, saved_members
+from winnow.farm.storage.access.members import (
+    Members,
+    bound_to_its_host,
+    is_at,
+    moved,
+    saved_members,
+)
+from winnow.farm.storage.ledger.place import why_it_is_left_behind
 from winnow.farm.storage.ledger.watchdog import pulse
 from winnow.trace.errors import BadInputError
 
@@ -34,13 +44,14 @@ async def members_to_start_with(
     """Within `answering`, the store tells whoever asks that it has no record."""
     listed, saved = Members.of(config.access), saved_members(folder, config.access.farm_id)
     own, farm = listed.named(name), saved
-    if not saved.includes(own.identity):
+    has_moved = saved.has_issued(own) and saved.named(name).machine != own.machine
+    if not saved.has_issued(own) or has_moved:
         async with answering():
             farm = await _ask_the_voters(config.access, own, saved)
     elif saved.merged_with(listed) != saved:
         farm = await _ask_the_voters(config.access, own, saved)
-    if saved.includes(own.identity) and (former := saved.named(name)).host != own.host:
-        await _require_to_be_gone(config.access, former)
+    if has_moved:
+        farm = await _with_the_move(config.access, farm, saved.named(name), own)
     proposed = listed.deferring_to(farm)
     if (rightful := proposed.named(name)) != own:
         raise BadInputError(
@@ -49,16 +60,41 @@ async def members_to_start_with(
         )
     farm = farm.with_the_zones_in(listed)
     changed = farm.merged_with(proposed)
-    is_new = changed.includes(own.identity) and not farm.includes(own.identity)
+    is_new = changed.has_issued(own) and not farm.has_issued(own)
     if is_new and own.is_a_replacement and config.listen:
         await _require_to_be_reached_at(own, config.listen)
-    if not (is_new or own.identity in {*changed.voters_identities} - {*farm.voters_identities}):
-        present = tuple(store for store in listed.stores if farm.includes(store.identity))
+    new_voters = {it.name for it in changed.voters} - {it.name for it in farm.voters}
+    if not (is_new or name in new_voters):
+        present = tuple(filter(farm.has_issued, listed.stores))
         changed = farm.merged_with(Members(present, sole=listed.sole))
     changed = _with_the_gaps_filled(changed, listed, own)
-    if changed.includes(own.identity) and not saved.includes(own.identity):
+    if changed.has_moved_from(own):
+        raise BadInputError(why_it_is_left_behind(changed.named(name)))
+    if changed.has_issued(own) and not saved.has_issued(own):
         _require_to_be_the_same_host(own, changed.named(name))
     return changed
+
+
+def own_address(listed: StoreAddress, members: Members) -> StoreAddress:
+    """This machine as its file lists it, with the moves that have brought its disk here."""
+    if not members.has_issued(listed):
+        return listed
+    recorded = members.named(listed.name)
+    return structs.replace(
+        listed, former_hosts=recorded.former_hosts, host_checksum=recorded.host_checksum
+    )
+
+
+async def _with_the_move(
+    access: Access, farm: Members, former: StoreAddress, own: StoreAddress
+) -> Members:
+    """Enters that this disk has left its `former` host, unless another copy of it did so first."""
+    if farm.includes(former.identity):
+        await _require_to_be_gone(access, former)
+        return farm.merged_with(Members((moved(former, own),)))
+    if farm.has_issued(own) and not is_at(farm.named(own.name), own):
+        raise BadInputError(why_it_is_left_behind(farm.named(own.name)))
+    return farm
 
 
 async def _ask_the_voters(access: Access, own: StoreAddress, farm: Members) -> Members:
@@ -92,7 +128,7 @@ def _with_the_gaps_filled(record: Members, listed: Members, own: StoreAddress) -
 
     Any store's file then outranks a disk, and the store's own file decides, once and for all nodes.
     """
-    for store in (store for store in listed.stores if record.includes(store.identity)):
+    for store in filter(record.has_issued, listed.stores):
         known, rank = record.named(store.name), 2 if store == own else 1
         if store.zone and not known.zone_changes and known.zone_revision < rank:
             record = record.merged_with(Members((structs.replace(store, zone_revision=rank),)))
@@ -103,7 +139,7 @@ def _with_the_gaps_filled(record: Members, listed: Members, own: StoreAddress) -
 
 def _require_to_be_the_same_host(own: StoreAddress, recorded: StoreAddress) -> None:
     """Otherwise two machines would have one identity, and the old one would go on counting."""
-    if bound_to_its_host(own).host_checksum != recorded.host_checksum:
+    if not is_at(recorded, own):
         raise BadInputError(
             f"the host of {own.name} was changed by hand, and this machine lacks that store's disk"
             f" (run `winnow configure --replace-store {own.name}` on the changed files, which shuts"

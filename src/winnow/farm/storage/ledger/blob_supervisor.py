@@ -110,6 +110,7 @@ class BlobSupervisor:
         own, successor = (each.named(self._name) for each in (Members.of(self._access), members))
         # It cannot speak for a machine that came after it, or for one whose blobs it never got.
         is_the_last = own.incarnation + 1 >= successor.incarnation
+        is_the_last &= not members.has_moved_from(own)
         had_all = is_the_last and not Refill(root, members).is_under_way
         async with remote_stores(members.applied_to(self._access)) as stores:
             stores.learn(members)

@@ -35,6 +35,8 @@ class StorePlace:
         listed = self._caller.members.named(self.own.name)
         if listed.identity == self.own.identity and not self._is_a_double:
             return ""
+        if self._caller.members.has_moved_from(self.own):
+            return why_it_is_left_behind(listed)
         return (
             f"another machine has its place: incarnation {listed.incarnation} of {listed.name} is"
             f" at {host_and_port(listed.host, listed.ledger_port)} (see docs/operations.md,"
@@ -66,8 +68,18 @@ class StorePlace:
     async def save(self) -> None:
         def write_if_changed() -> None:
             farm_id, members = self._caller.access.farm_id, self._caller.members
+            if members.has_moved_from(self.own):
+                # Otherwise its next start would look like a move back from the other host.
+                members = members.with_the_member(self.own)
             if saved_members(self._folder, farm_id) != members:
                 save_members(self._folder, farm_id, members)
 
         async with self._saving:
             await asyncio.to_thread(write_if_changed)
+
+
+def why_it_is_left_behind(recorded: StoreAddress) -> str:
+    return (
+        f"{recorded.name} has moved to {recorded.host}, and this machine has been left behind (to"
+        f" use it again, run `winnow configure --replace-store {recorded.name}`)"
+    )

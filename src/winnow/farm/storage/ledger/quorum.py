@@ -14,14 +14,16 @@ caught up. Any other is *in doubt*, and two of those may have bad disks. So the 
             4             go on if three are sure       go on if three are sure
             3             wait                          wait
 
-Two quorums of six share two stores. So there, four that are sure have each write twice, and one of
-them may have forgotten it without knowing, as a VM does that is reverted with its memory.
+Besides, at most two voters may be missing, and one whose ledger is empty or damaged is missing
+until it has caught up. So two of the others have acknowledged each write, and one of them may have
+forgotten it without knowing, as a VM does that is reverted with its memory.
 
 A replaced machine may come back with any disk, and knows nothing of its successor. Nor does a voter
 that was away. Three such machines and two bad disks could go on under an old list. So a new list is
 *admitted* only once it is saved by a majority of voters of which no old machine can come back. That
 leaves at most two places in any earlier list that are filled by a machine that knows no better.
-Until then, epochs keep their former voters, and a new machine has no vote.
+Until then, epochs keep their former voters, and a new machine has no vote. A store that has moved
+to another host with its disk is a new machine too, and its move declares the old one erased.
 """
 
 import collections
@@ -33,6 +35,7 @@ from winnow.farm.storage.access.calls import Epoch, Head, Report
 from winnow.farm.storage.access.members import Members
 
 BAD_DISKS = 2  # that the farm bears at a time
+MOST_MISSING = 2  # voters that are absent, or whose ledgers are empty or damaged
 # A disk counts as slow if a write takes this long, and this many times as long as on most others.
 SLOW_WRITE_S, SLOW_FACTOR = 0.1, 4
 
@@ -122,11 +125,11 @@ def _lack_of_proof(
     """Why a write that a majority of these voters acknowledged may be on none of these disks."""
     absent = [name for name in voters if name not in heads]
     in_doubt = [name for name in voters if name in heads and name not in sure]
-    bad = [name for name in in_doubt if heads[name] in (None, Head())]
+    blank = [name for name in in_doubt if heads[name] in (None, Head())]
     is_new_farm = not absent and all(head and not head.version for head in heads.values())
-    # If more disks are plainly bad than the farm bears, there is no telling how many others are.
-    suspects = len(in_doubt) if len(bad) > BAD_DISKS else min(len(in_doubt), BAD_DISKS)
-    if is_new_farm or len(absent) + suspects < majority_of(len(voters)):
+    suspects = min(len(in_doubt), BAD_DISKS)
+    are_few_missing = len(absent) + len(blank) <= MOST_MISSING
+    if is_new_farm or (are_few_missing and len(absent) + suspects < majority_of(len(voters))):
         return None
     if absent:
         return (
@@ -134,7 +137,7 @@ def _lack_of_proof(
             f" waiting for {', '.join(absent)}"
         )
     return (
-        f"the disks of {', '.join(bad)} are empty or damaged, and the others may lack the last"
+        f"the disks of {', '.join(blank)} are empty or damaged, and the others may lack the last"
         " writes: waiting for an operator"
     )
 

@@ -38,7 +38,7 @@ from winnow.farm.storage.access.interface import MAX_APPEND_BYTES, StoreError, U
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS
 from winnow.farm.storage.ledger import server
-from winnow.farm.storage.ledger.arrival import members_to_start_with
+from winnow.farm.storage.ledger.arrival import members_to_start_with, own_address
 from winnow.farm.storage.ledger.blob_supervisor import BlobSupervisor
 from winnow.farm.storage.ledger.bus_server import BusServer
 from winnow.farm.storage.ledger.convener import keep_convening
@@ -86,6 +86,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     members = await members_to_start_with(
         config, name, folder, lambda: serving(_application_with_no_record(config, address, folder))
     )
+    address = own_address(address, members)
     async with contextlib.AsyncExitStack() as stack:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
         caller.learn(members)
