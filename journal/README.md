@@ -226,6 +226,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [An exception in a renumbered lambda is another crash](bugs/a-renumbered-lambda-is-another-crash.md)
 - [Winnow kept waking itself while a call waited at a fixed port](bugs/winnow-kept-waking-itself.md)
 - [Stopped replays added up over a takeover](bugs/stragglers-added-up-over-a-takeover.md)
+- [Stores that were added to a full farm gave it little room](bugs/added-stores-gave-no-room.md)
 - [A farm on a full bucket said that it accepted work](bugs/a-full-bucket-raised-no-alarm.md)
 - [A test's paused bucket still answered](bugs/a-paused-bucket-still-answered.md)
 - [A new farm with workers counted as used](bugs/a-new-farm-with-workers-counted-as-used.md)
@@ -803,7 +804,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [By the documents, three machines with two stores each could not be moved apart](bugs/three-shared-machines-could-not-be-moved-apart.md)
 - [One coordinator without the blobs slowed a flooded night on every worker](bugs/a-half-lost-coordinator-slowed-a-flood.md)
 - [A restore left the farm with no operator](bugs/a-restore-left-no-operator.md)
-- [A clone of a store serves beside the original](bugs/a-cloned-store-shares-an-identity.md)
+- [A clone of a store served beside the original](bugs/a-cloned-store-shares-an-identity.md)
 - [A worker that is destroyed takes its last failing trace with it](bugs/a-destroyed-worker-takes-its-last-trace.md)
 - [Notes on an unsorted entry vanished](bugs/notes-on-an-unsorted-entry-vanished.md)
 - [A night passed on the word of a revoked machine](bugs/a-night-passed-on-a-revoked-machines-word.md)

@@ -110,7 +110,7 @@ def test_a_zones_loss_is_not_survived_if_a_voter_outside_it_is_short_of_room(
 ) -> None:
     access = replace(new_farm().store.access, has_bucket=has_bucket)
     reports = whole_reports(access)
-    reports["store1"] = replace(reports["store1"], reserve_bytes=3)
+    reports["store1"] = replace(reports["store1"], reserve_bytes=5)
     assert zones_at_risk(access, reports) == "bc"
 
 

@@ -3,8 +3,10 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
 
+from winnow.farm.operate.configure import LOOPBACK, new_farm
 from winnow.farm.storage.access.calls import Caller, Report
-from winnow.farm.storage.access.monitor import StoreMonitor
+from winnow.farm.storage.access.monitor import StoreMonitor, lack_of_room
+from winnow.farm.storage.blobs.folder import BLOBS_SHARE_OF_RESERVE
 
 
 def test_stores_that_lack_a_quorum_are_not_listed_as_serving(tmp_path: Path) -> None:
@@ -18,3 +20,20 @@ def test_stores_that_lack_a_quorum_are_not_listed_as_serving(tmp_path: Path) -> 
     health = monitor.health()
     assert "0 of 5 stores are serving" in (health.refusal or "")
     assert [each.state for each in health.stores] == [*["waiting"] * 2, *["unreachable"] * 3]
+
+
+def test_voters_that_blobs_have_filled_go_on_once_three_added_stores_have_room() -> None:
+    access = new_farm([LOOPBACK] * 9).store.access
+
+    def lack_with(voters_bytes: int, added_count: int) -> str | None:
+        free = [voters_bytes] * 6 + [10**6] * added_count
+        reports = {
+            store.name: Report(store.name, "serving", free_bytes=free_bytes, reserve_bytes=1000)
+            for store, free_bytes in zip(access.stores, free, strict=False)
+        }
+        return lack_of_room(access, reports)
+
+    filled_bytes = int(1000 * (1 - BLOBS_SHARE_OF_RESERVE)) - 10
+    assert lack_with(filled_bytes, 2)
+    assert lack_with(filled_bytes, 3) is None
+    assert lack_with(100, 3)  # the ledger itself has no room

@@ -16,6 +16,7 @@ from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers
 from bench.storage.rig import patiently, until
 from tests.farm.storage.blobs.test_wholeness import until_it_says
 from winnow.farm.config import BucketConfig
+from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.farm.storage.blobs.bucket import PART_BYTES, BlobBucket
 from winnow.farm.storage.blobs.remote import CallFailedError, remote_stores
@@ -129,7 +130,6 @@ async def test_no_store_is_whole_while_the_bucket_refuses_writes(tmp_path: Path)
         await until_it_says(rig, "", *STORES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may refuse only the trial write")
 async def test_no_store_has_room_while_the_bucket_refuses_every_write(tmp_path: Path) -> None:
     async def refuses(request: web.BaseRequest) -> bool:
         return True
@@ -138,6 +138,68 @@ async def test_no_store_has_room_while_the_bucket_refuses_every_write(tmp_path: 
         await until_it_says(rig, "it can take no trace", *STORES)
         (outcome,) = await asyncio.gather(blobs.require_room(), return_exceptions=True)
     assert isinstance(outcome, UnavailableError)
+
+
+@pytest.mark.parametrize("limit", ["no overwriting", "no object over 1 MiB"])
+async def test_a_bucket_that_takes_new_small_traces_has_room_whatever_else_it_refuses(
+    tmp_path: Path, limit: str
+) -> None:
+    written = set[str]()
+
+    async def refuses(request: web.BaseRequest) -> bool:
+        size_bytes = sum([len(piece) async for piece in request.content.iter_any()])
+        is_overwriting = request.method == "PUT" and request.path in written
+        written.add(request.path)
+        return is_overwriting if limit == "no overwriting" else size_bytes > 2**20
+
+    async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
+        await until_it_says(rig, "", *STORES)
+        with pytest.raises(UnavailableError):
+            for _ in range(2):
+                await blobs.put(bytes(2**21))
+        await until_it_says(rig, "it can take no trace", *STORES)
+        await blobs.require_room()
+        await blobs.put(b"a small trace")
+
+
+async def test_a_bucket_whose_quota_is_used_up_has_no_room_until_that_is_raised(
+    tmp_path: Path,
+) -> None:
+    room_bytes = 0
+
+    async def refuses(request: web.BaseRequest) -> bool:
+        return len(await request.read()) > room_bytes
+
+    async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
+        with pytest.raises(UnavailableError):
+            await blobs.put(b"trace")
+        await until_it_says(rig, "it can take no trace", *STORES)
+        with pytest.raises(UnavailableError, match="the bucket fails"):
+            await blobs.require_room()
+        room_bytes = 10_000
+        await patiently(blobs.require_room)
+
+
+async def test_a_cancelled_upload_leaves_no_parts_in_the_bucket() -> None:
+    methods: list[str] = []
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        async for _ in request.content.iter_any():
+            pass
+        methods.append(request.method)
+        begun = "<Result><UploadId>1</UploadId></Result>" if request.method == "POST" else ""
+        return web.Response(text=begun, headers={"ETag": '"0"'})
+
+    async def stalling() -> AsyncIterator[bytes]:
+        yield LARGE
+        await asyncio.Event().wait()
+
+    async with RawTestServer(answer) as server:
+        config = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
+        saving = asyncio.create_task(BlobBucket(config).save(Key(blob_id(LARGE)), stalling()))
+        await until(lambda: "PUT" in methods)
+        await stop(saving)
+    assert methods[-1] == "DELETE"
 
 
 async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_path: Path) -> None:

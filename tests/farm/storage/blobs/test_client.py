@@ -391,6 +391,25 @@ async def test_full_disks_refuse_and_lose_nothing(rig: BlobRig) -> None:
         assert await blobs.get(name) == LARGE
 
 
+async def test_stores_that_are_down_to_their_reserve_get_blobs_only_if_no_others_will_do(
+    rig: BlobRig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(client, "HEDGE_S", 60.0)
+    full, roomy = STORES[:2], STORES[2:]
+    rig.kill(*full)
+    reserve_bytes = 3 * shutil.disk_usage(tmp_path).free // 2
+    rig.farm = structs.replace(
+        rig.farm, store=structs.replace(rig.farm.store, reserve_bytes=reserve_bytes)
+    )
+    await rig.start(*full)
+    async with rig.client() as blobs:
+        await stocks_of(blobs)
+        names = [await blobs.put(b"trace %d" % number) for number in range(10)]
+        assert all({*rig.copies(name)} == {*roomy} for name in names)
+        rig.kill(roomy[0])
+        assert {*rig.copies(await blobs.put(b"a replay's log"))} & {*full}
+
+
 async def test_a_list_is_refused_while_a_silent_store_may_have_the_only_copy(rig: BlobRig) -> None:
     """Three stores answer, but two of them have just lost their disks. A backup rests on this."""
     async with rig.client() as blobs:

@@ -189,8 +189,9 @@ class StoreMonitor:
 def lack_of_room(access: Access, reports: Mapping[str, Report]) -> str | None:
     """Why new work must be refused for want of disk space, or None if there is room."""
     voters = [reports[store.name] for store in access.voters if store.name in reports]
-    # The ledger may grow into half of the reserve, while other stores take the blobs.
-    needs = [(voters, 0.5, access.quorum)]
+    # Blobs may take half of the reserve. The ledger may grow into a further quarter, so that voters
+    # that are full of blobs go on once added stores take the new ones.
+    needs = [(voters, 0.25, access.quorum)]
     if not access.has_bucket:
         needs.append(([*reports.values()], 1, COPIES))
     for stores, share, least in needs:

@@ -10,6 +10,7 @@ import contextlib
 import datetime
 import math
 import random
+import secrets
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
@@ -45,15 +46,22 @@ SLOW_DOWN_PAUSES_S = (0.5, 1.0, 2.0, 4.0)
 TRY_WRITING_EVERY_S = 15.0
 TRY_AGAIN_S = 1.0
 TRY_AGAIN_BYTES_PER_S = 1e6
+# A bucket may refuse only large objects, or only overwriting. So it counts as full only while it
+# refuses a new object of at most this size too.
+SMALL_TRACE_BYTES = 2**16
+ABORT_S = 3.0  # how long a cancelled upload waits for the bucket to drop its parts
 
 # An empty file with this suffix tells every store that an object has once failed its check.
 _DAMAGED = ".damaged"
+_NO_TRACE = "it can take no trace"
 
 Answer = TypeVar("Answer")
 
 
 class BlobBucket:
     """Keeps a blob server's copies in an S3 bucket. Its methods are those of BlobFolder."""
+
+    is_nearly_full = False  # All stores share the bucket, so no other is a better choice.
 
     def __init__(self, bucket: BucketConfig) -> None:
         settings = {
@@ -74,6 +82,7 @@ class BlobBucket:
             retry_config={"max_retries": 2, "retry_timeout": RETRY},
         )
         self._fault = "it has not yet written to the bucket"
+        self._is_full = False
         self._has_doubt = asyncio.Event()
         self._refused_bytes = 0  # of the last blob that was refused, up to one part
 
@@ -81,6 +90,7 @@ class BlobBucket:
         """Finds out whether the bucket takes writes, which `stock` then tells."""
         name = f"written-by-{store}"
         while True:
+            is_news = self._has_doubt.is_set() or not self._fault.startswith(_NO_TRACE)
             self._has_doubt.clear()
             size_bytes, self._refused_bytes = self._refused_bytes, 0
             try:
@@ -88,15 +98,27 @@ class BlobBucket:
                 for trial in (bytes(size_bytes), b"") if size_bytes else (b"",):
                     with _outages():
                         await self._store.put_async(name, trial, use_multipart=False)
-                self._fault = ""
+                self._fault, self._is_full = "", False
             except UnavailableError as error:
+                if is_news or self._is_full:
+                    self._is_full = not await self._takes_a_new_object(name, size_bytes)
                 self._refused_bytes = self._refused_bytes or size_bytes
                 size = f" of {size_bytes:,} bytes" if size_bytes else ""
-                self._fault = f"it can take no trace{size}, since {error}"
+                self._fault = f"{_NO_TRACE}{size}, since {error}"
             await asyncio.sleep(max(TRY_AGAIN_S, size_bytes / TRY_AGAIN_BYTES_PER_S))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0 if self._fault else TRY_WRITING_EVERY_S):
                     await self._has_doubt.wait()
+
+    async def _takes_a_new_object(self, start: str, size_bytes: int) -> bool:
+        name, trial = f"{start}-{secrets.token_hex(8)}", bytes(min(size_bytes, SMALL_TRACE_BYTES))
+        try:
+            await _slowing_down(partial(self._store.put_async, name, trial, use_multipart=False))
+        except (BaseError, FileNotFoundError):
+            return False
+        with contextlib.suppress(BaseError, FileNotFoundError):
+            await self._store.delete_async(name)
+        return True
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
         """Uploads a blob.
@@ -116,13 +138,28 @@ class BlobBucket:
                     )
                     await _slowing_down(put)
                 else:
-                    whole = joined(bytes(start), pieces)
-                    await self._store.put_async(
-                        str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
-                    )
+                    await self._put_in_parts(str(key), joined(bytes(start), pieces))
         except UnavailableError:
             self._refused_bytes = min(len(start), PART_BYTES)
             self._has_doubt.set()
+            raise
+
+    async def _put_in_parts(self, name: str, pieces: AsyncIterator[bytes]) -> None:
+        """A bucket keeps the parts of an upload until that is aborted. The library aborts one whose
+        source fails, but not one that is cancelled, so a cancellation makes the source fail.
+        """
+        cancelled = asyncio.get_running_loop().create_future()
+        source = _failing_after(cancelled, pieces)
+        upload = asyncio.ensure_future(
+            self._store.put_async(name, source, chunk_size=PART_BYTES, max_concurrency=4)
+        )
+        try:
+            await asyncio.shield(upload)
+        except asyncio.CancelledError:
+            cancelled.set_result(None)
+            with contextlib.suppress(Exception):
+                async with asyncio.timeout(ABORT_S):
+                    await upload
             raise
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
@@ -169,7 +206,7 @@ class BlobBucket:
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
             await self._sizes_from("probe")
-        return Stock(free_bytes=0, has_room=True, lacking=0, fault=self._fault)
+        return Stock(free_bytes=0, has_room=not self._is_full, lacking=0, fault=self._fault)
 
     async def _copies_of(self, blob_id: str) -> AsyncIterator[tuple[str, int]]:
         """The name and the size of each generation. The usual one comes first, with no listing."""
@@ -203,6 +240,19 @@ class BlobBucket:
         )
         async for piece in found.stream(min_chunk_size=CHUNK_BYTES):
             yield bytes(piece)
+
+
+async def _failing_after(
+    cancelled: asyncio.Future[None], pieces: AsyncIterator[bytes]
+) -> AsyncIterator[bytes]:
+    while True:
+        reading = asyncio.ensure_future(anext(pieces, None))
+        await asyncio.wait((reading, cancelled), return_when=asyncio.FIRST_COMPLETED)
+        if reading.cancel():
+            raise ConnectionAbortedError("the upload was cancelled")
+        if (piece := reading.result()) is None:
+            return
+        yield piece
 
 
 async def _slowing_down(request: Callable[[], Awaitable[Answer]]) -> Answer:

@@ -197,12 +197,14 @@ class StoredBlobs:
         blob_id: str,
         call: Callable[[RemoteStore], Awaitable[Answer]],
         hedge_s: float = HEDGE_S,
+        needs_room: bool = False,
     ) -> Sequence[Answer]:
         """Makes the call on as many of the farm's stores as must have a copy of this blob."""
 
         async def ask() -> Sequence[Answer]:
             try:
-                return await first_answers(self._in_order(blob_id), call, self._copies, hedge_s)
+                stores = self._in_order(blob_id)
+                return await first_answers(stores, call, self._copies, hedge_s, needs_room)
             except TooFewAnswersError as error:
                 raise UnavailableError(self._too_few(error)) from error
 
@@ -229,6 +231,8 @@ class StoredBlobs:
             stock = await store.stock()
             if stock.write_error:
                 raise CallFailedError(store.name, f"it cannot make a file ({stock.write_error})")
+            if not stock.has_room and self._copies == 1:
+                raise CallFailedError(store.name, stock.fault)
             if not stock.has_room:
                 free = f"{stock.free_bytes // 2**20} MiB free"
                 reason = f"its disk is nearly full ({free}): make room, or set a retention"
@@ -311,7 +315,7 @@ class StoredBlobs:
 
         hedge_s = HEDGE_S + size_bytes / USUAL_BYTES_PER_S
         try:
-            return all(await self._on_enough(key.blob_id, save_on, hedge_s))
+            return all(await self._on_enough(key.blob_id, save_on, hedge_s, needs_room=True))
         except UnavailableError as error:
             cause, spare = error.__cause__, len(self._stores) - self._copies
             if isinstance(cause, TooFewAnswersError) and cause.statuses.count(None) > spare:

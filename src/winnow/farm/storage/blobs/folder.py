@@ -93,6 +93,7 @@ class BlobFolder:
         # The error of each folder that could not be checked, and of each bad copy that could not
         # be put aside, by its name. Threads read this, so it is replaced and never changed.
         self.unusable: Mapping[str, str] = {}
+        self.is_nearly_full = False  # it was down to its reserve when it last looked
         self._write_error = ""  # of the latest trial
         self._leaving: set[Key] = set()
         self._small_saves = GroupCommit(self._save_together)
@@ -338,10 +339,12 @@ class BlobFolder:
 
     def free_bytes(self) -> int:
         try:
-            return shutil.disk_usage(self._root).free
+            free_bytes = shutil.disk_usage(self._root).free
         except FileNotFoundError:
             self._root.mkdir(parents=True, exist_ok=True)
-            return shutil.disk_usage(self._root).free
+            free_bytes = shutil.disk_usage(self._root).free
+        self.is_nearly_full = free_bytes < self._reserve_bytes
+        return free_bytes
 
     def has_a_file(self, key: Key) -> bool:
         """Whether there is a file for this copy, which may be damaged."""
@@ -468,7 +471,7 @@ class BlobFolder:
             raise DamagedError("its copy is damaged") from error
 
     def _write(self, stream: BinaryIO, piece: bytes) -> None:
-        if shutil.disk_usage(self._root).free < self._reserve_bytes * (1 - BLOBS_SHARE_OF_RESERVE):
+        if self.free_bytes() < self._reserve_bytes * (1 - BLOBS_SHARE_OF_RESERVE):
             raise OSError(errno.ENOSPC, "its disk is nearly full")
         stream.write(piece)
 

@@ -33,6 +33,7 @@ async def first_answers(
     call: Callable[[RemoteStore], Awaitable[Answer]],
     wanted: int,
     hedge_s: float = HEDGE_S,
+    needs_room: bool = False,
 ) -> list[Answer]:
     """Makes a call on `wanted` stores, and gives the first answers, `wanted` of them or more.
 
@@ -40,6 +41,9 @@ async def first_answers(
     have lately failed to the last. For each store that fails, or has not answered within `hedge_s`,
     another is called as well. A store that was cut off turns workers away until it has reread which
     machines are revoked, so it is asked again for as long as slower stores are being waited for.
+
+    A call that `needs_room` goes to a store that is down to its reserve only if the others will not
+    do, since a voter needs that room for the ledger.
     """
     waiting = [*stores]
     answered: list[RemoteStore] = []
@@ -59,7 +63,10 @@ async def first_answers(
         for _ in range(min(count, len(waiting))):
             hoped_for = [store for store in running.values() if not store.is_distrusted]
             calls = Counter(store.zone for store in answered + hoped_for)
-            ranks = [(store.is_distrusted, calls[store.zone]) for store in waiting]
+            ranks = [
+                (store.is_distrusted, needs_room and store.is_nearly_full, calls[store.zone])
+                for store in waiting
+            ]
             store = waiting.pop(ranks.index(min(ranks)))
             running[asyncio.ensure_future(timed_call(store))] = store
 

@@ -45,6 +45,7 @@ LONG_AGO_UNIX_S = 0.0
 # Every answer has the identity of the store that gave it, and a hash of its list of the stores.
 IDENTITY_HEADER = "Winnow-Store"
 MEMBERS_HEADER = "Winnow-Members"
+NEARLY_FULL_HEADER = "Winnow-Nearly-Full"  # on the answers of a store that is down to its reserve
 
 
 class CallFailedError(Exception):
@@ -117,6 +118,7 @@ class RemoteStore:
     """One store's blob server. Every call raises CallFailedError unless it succeeds."""
 
     zone = ""  # as in a farm that has no zones
+    is_nearly_full = False  # as of its last answer
     _usual_s = _timed_s = 0.0
 
     def __init__(self, known: "KnownStores", address: StoreAddress) -> None:
@@ -267,6 +269,7 @@ class RemoteStore:
             async with self._known.http.request(method, f"{url}/{path}", **options) as response:
                 if response.status != HTTPStatus.FORBIDDEN:
                     await self._require_a_member(url, response.headers)
+                    self.is_nearly_full = NEARLY_FULL_HEADER in response.headers
                     if response.headers[MEMBERS_HEADER] == self._known.members_hash:
                         self.agreed_s = max(self.agreed_s, sent_s)
                 if response.status != HTTPStatus.OK:

@@ -41,6 +41,7 @@ from winnow.farm.storage.blobs.remote import (
     ECHO_BYTES,
     IDENTITY_HEADER,
     MEMBERS_HEADER,
+    NEARLY_FULL_HEADER,
     READ_BUFFER_BYTES,
     SILENCE_S,
     hash_of,
@@ -155,6 +156,8 @@ class BlobServer:
     async def _sign(self, _: web.Request, response: web.StreamResponse) -> None:
         response.headers[IDENTITY_HEADER] = self._identity
         response.headers[MEMBERS_HEADER] = hash_of(self.members())
+        if self._copies.is_nearly_full:
+            response.headers[NEARLY_FULL_HEADER] = "1"
 
     async def _list_members(self, _: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(self.members()))
