@@ -146,15 +146,18 @@ async def test_an_old_machine_does_not_stand_in_while_its_replacement_is_down(si
 async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
     six: Rig, program: str | None
 ) -> None:
-    """Two of the four disks with the writes are lost, and two are absent. Every store that runs has
-    been given the old configuration again, so only two disks know of the replacement.
+    """Two of the four disks with the writes are put back, and two are absent. Every store that runs
+    has been given the old configuration again, so only two disks know of the replacement.
     """
+    await six.kill("store2", "store3")
+    six.back_up("store2", "store3")
+    await six.up()
     old = await replace(six, "store1")
     await voting(six, *six.stores)
     await six.kill("store5", "store6")
     await save_things(six)
     await six.kill(*six.stores)
-    six.wipe("store2", "store3")
+    six.restore("store2", "store3")
     config = six.farm.config_folder / STORE_FILE
     current = config.read_bytes()
     shutil.copy(old.config, config)
