@@ -111,6 +111,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Less code in the switch, the users' files and the testbed](less-code-in-the-core.md)
 - [Plain words](plain-words.md)
 - [Tickets and pull requests](tickets-and-pull-requests.md)
+- [The farm stores facts, and does not guess history](facts-and-not-history.md)
 
 ## Controllers to test on
 
@@ -749,14 +750,14 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [No check of a fix replayed a duplicate that two bugs explain](bugs/no-fix-replayed-an-unsorted-duplicate.md)
 - [The check of a fix widened a mute](bugs/a-fix-widened-a-mute.md)
 - [A campaign passes while the worker with its failing run is wholly cut off (open)](bugs/a-campaign-passes-while-its-worker-is-cut-off.md)
-- [A campaign stays unjudged for a late failure that has since been certified (open)](bugs/a-late-doubtful-failure-stays-unjudged.md)
+- [A campaign stays unjudged for a late failure that has since been certified](bugs/a-late-doubtful-failure-stays-unjudged.md)
 - [A merge into a muted bug missed results that came after an earlier merge](bugs/a-second-merge-muted-too-little.md)
 - [An overload spoilt the second try of a lost run, and there was no third](bugs/an-overload-spoilt-a-lost-runs-second-try.md)
 - [A muted bug failed its night if one of its searches was still open at the end](bugs/a-muted-bugs-open-search-failed-its-night.md)
 - [A mute ignored how often its trigger needs an input](bugs/a-mute-ignored-how-often-an-input-came.md)
 - [With `--fail-on new`, the mute of a fixed bug hid a new one](bugs/a-fixed-bugs-mute-hid-a-new-bug.md)
 - [A trigger that was split off and muted left each later night unjudged](bugs/a-split-off-trigger-was-not-muted.md)
-- [The fix of a smaller look-alike closed the bug that had been filed and muted (open)](bugs/a-look-alikes-fix-closed-a-filed-bug.md)
+- [The fix of a smaller look-alike closed the bug that had been filed and muted](bugs/a-look-alikes-fix-closed-a-filed-bug.md)
 - [A repeated night failed by a bug that it had just found fixed](bugs/a-repeated-night-blamed-a-fixed-bug.md)
 - [The bugs' failures added up to more than the failing runs](bugs/second-searches-counted-as-failures.md)
 - [A night passed without the runs that it had lost with their workers](bugs/a-night-passed-without-its-lost-runs.md)

@@ -6,6 +6,6 @@
 
 **Cause.** An open campaign waits for that search. An ended one has no coordinator, and is changed only when the trace arrives.
 
-**Fix.** None, for lack of time. It needs a pass over ended campaigns that outlasts a coordinator's crash. The campaign does not pass, it names the failure's job, and the bug is listed.
+**Fix.** Every coordinator notes from the jobs' records which doubtful failures have been confirmed, and fails their ended campaigns by compare-and-set. It works that out again after a restart, so no crash can skip one.
 
-**Test.** `test_a_doubtful_failure_that_comes_after_its_campaigns_end_fails_it_once_certified` is expected to fail.
+**Test.** `test_a_doubtful_failure_that_comes_after_its_campaigns_end_fails_it_once_certified`.

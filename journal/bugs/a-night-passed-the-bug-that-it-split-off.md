@@ -8,4 +8,4 @@
 
 **Fix.** A bug that the check of a fix has split off has the key `split_unix_s`, and is new in the first night that ends after that.
 
-**Test.** `test_a_bug_that_a_fix_has_split_off_is_new_in_one_night`.
+**Test.** `test_a_bug_that_a_fix_has_split_off_is_new_until_the_baseline_has_it`.

@@ -16,4 +16,6 @@
 
 **Cost, and what is left.** A true fix that has the label of a build fuzzed only before the bug, such as `main`, needs a new label or a night. An old version with no label, with another label, or that was never fuzzed still seems the newest.
 
-**Test.** `test_an_old_version_that_has_a_new_digest_closes_no_later_bug`, and the two after it for true fixes.
+**Test.** `test_an_old_version_that_has_a_new_digest_closes_no_later_bug`.
+
+**Later.** This rule was deleted, since [only the current build closes a bug](../facts-and-not-history.md#what-closes-a-bug).

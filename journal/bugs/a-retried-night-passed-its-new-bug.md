@@ -10,4 +10,6 @@
 
 **Cost, and what is left.** Two nights of one project that overlap can both fail for one new bug. If the first night ends before the retry begins, its verdict is on the farm and has gone to the webhook, and the bug is no longer new. The farm does not note whether a command has read that verdict. To count a bug as new until one has would fail every night of a team that starts its nights through the API and listens to the webhook, so it was not built. A CI job that may be retried should give its own `--key`.
 
-**Test.** `test_a_bug_is_new_to_a_night_that_began_while_the_one_that_found_it_was_under_way`. The one after it is expected to fail.
+**Test.** `test_a_bug_is_new_to_a_night_that_began_while_the_one_that_found_it_was_under_way`.
+
+**Later.** [A stored baseline](../facts-and-not-history.md#what-is-new) replaced this rule, and ended what was left.

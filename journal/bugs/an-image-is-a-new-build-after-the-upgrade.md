@@ -8,6 +8,6 @@
 
 **Why it stays.** Two cures were weighed, and neither was built. If a target stated its earlier digest, anyone could state another build's, and a farm that runs only listed builds goes by the digest. If the digest left the three out, a fix by `chmod` would be the very build that had the bug, for ever. The present harm comes once, to those who go on running a superseded image.
 
-**What users do.** The changelog has the step. A check on a superseded image can also close a later bug [unless its label shows its age](a-rebuilt-old-version-closed-a-later-bug.md), so this stays among the known issues.
+**What users do.** The changelog has the step. A check on a superseded image [no longer closes a bug](../facts-and-not-history.md#what-closes-a-bug).
 
 **Test.** The second case of `test_an_unchanged_image_is_the_build_that_it_was_at_8c64a323`, which is expected to fail.

@@ -17,6 +17,6 @@
 
 **Cost, and what is left.** Ten replays for each such other bug, each night until that is gone. Two checks that run at once both replay the duplicates. A bug with such duplicates needs workers and a `submit` token to be called fixed. Those that pass stay in the unsorted entry, since nothing says whose they were, and so do deleted ones. For a bug that was closed before this change, only `winnow fixed` replays them.
 
-**Still open.** An independent attempt to break this found that such a duplicate may be of a third bug, which is muted and has no result in that build. It still fails, so it becomes a new bug, and fails the night until a user merges the two. Before this fix that night passed. To ask the muted look-alikes of all builds would mend that, but one such bug would then keep the duplicates from ever being replayed, which is the worse bug again. So it was not done. `test_a_fix_makes_no_new_bug_of_a_duplicate_of_a_muted_bug_with_no_result_in_that_build` is expected to fail.
+**Found later.** An independent attempt to break this found that such a duplicate may be of a third bug, which is muted and has no result in that build. It still fails, so it becomes a new bug, and fails the night until a user merges the two. Before this fix that night passed. To ask the muted look-alikes of all builds would mend that, but one such bug would then keep the duplicates from ever being replayed, which is the worse bug again. So it was not done. `test_a_fix_makes_no_new_bug_of_a_duplicate_of_a_muted_bug_with_no_result_in_that_build` shows it. [The mute now covers that duplicate's result](../facts-and-not-history.md#whose-notes-they-are).
 
 **Test.** `tests/farm/triage/test_unsorted_duplicates.py` and `test_packed_failures_that_two_bugs_explain_are_replayed_once_both_are_gone`. The seeded model looks for it too, but its twelve seeds do not meet it.

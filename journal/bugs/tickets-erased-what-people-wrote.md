@@ -8,6 +8,6 @@
 
 **Fix.** A section holds no other opening marker, so what is left of the old one stays as people's text. The section notes the bug's title in a hidden marker, and the issue's title is set only when that changes.
 
-**Test.** `test_what_people_write_stays_though_they_delete_the_end_of_that_section`, `test_a_persons_title_stays_until_the_bug_is_renamed_again`.
+**Test.** `test_no_news_changes_an_issues_text_or_title`.
 
 **Cost.** The issue of a bug that was renamed before this change is updated once more, and gets the bug's title that one time.

@@ -12,6 +12,8 @@ def describe_bug(bug: Bug) -> str:
         what += "; it was seen only after a stall of its machine" if bug.freeze else ""
     elif bug.shapes > 1:
         what += f" ({bug.shapes} triggers)"
+    if bug.state == "fixed" and not bug.is_closed:
+        what += f" (still open: it passes on {bug.fixed_build}, but not yet on the current build)"
     if bug.doubt:
         what += " (in doubt: its result may show another bug than its failure did)"
     if bug.second_searches:

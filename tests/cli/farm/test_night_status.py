@@ -169,10 +169,11 @@ def test_a_bug_that_had_no_result_when_its_night_ended_is_new_in_the_next(
     asyncio.run(put(replace(done, inputs=1)))
     said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "tuesday", status=1)
     assert [each["state"] for each in said["bugs"]] == ["new"]
-    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "wednesday")
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "retried", status=1)
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--baseline", said["job"][:8])
 
 
-def test_a_bug_that_a_fix_has_split_off_is_new_in_one_night(
+def test_a_bug_that_a_fix_has_split_off_is_new_until_the_baseline_has_it(
     farm: LocalFarm, tmp_path: Path
 ) -> None:
     """Its failure is old, and nobody knew that it was a bug of its own."""
@@ -185,10 +186,11 @@ def test_a_bug_that_a_fix_has_split_off_is_new_in_one_night(
             await save(storage.ledger, *jobs)
 
     asyncio.run(put())
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "sunday")
     made = client.split(client.bug("cut").bug.bug, ["reboot"], is_news=True).bug
     said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday", status=1)
     assert [each["bug"] for each in said["bugs"] if each["state"] == "new"] == [made]
-    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "tuesday")
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--baseline", said["job"])
 
 
 @pytest.mark.parametrize("command", ["night", "status --wait"])

@@ -16,6 +16,7 @@ from winnow.farm.client import Client
 from winnow.farm.model.jobs import NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 
 # ruff: noqa: F811
@@ -112,14 +113,69 @@ def test_a_bug_is_new_to_a_night_that_began_while_the_one_that_found_it_was_unde
     assert is_clean(project.end(retry)) == is_older
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the farm notes no reader")
+COMMIT = "4f2a91c07b"
+
+
+def _run_its_course(project: Project, night: str) -> None:
+    job = project.client.status(night)
+    project.save(replace(job, state="done", version=job.version + 1, ended_unix_s=time.time()))
+
+
+@pytest.mark.parametrize(
+    ("retry", "is_new"),
+    [
+        (build(COMMIT, "a1"), True),
+        (build(COMMIT, "a1", "built again"), True),
+        (replace(build(COMMIT, "a1"), label="relabelled"), True),
+        (build("5e3b02d18c", "a1"), False),
+    ],
+)
 def test_a_bug_is_new_to_a_retry_if_no_command_has_read_the_verdict_of_its_first_night(
+    project: Project, retry: Target, is_new: bool
+) -> None:
+    first = project.start(tonight := build(COMMIT, "a1"), NightTerms("new"))
+    project.fail(tonight, "a1")
+    _run_its_course(project, first)
+    assert bool(project.night(retry, "new").alarms) == is_new
+
+
+def test_a_retry_answers_alike_though_a_later_build_has_had_its_night(project: Project) -> None:
+    first = project.start(tonight := build("v1", "a1"), NightTerms("new"))
+    project.fail(tonight, "a1")
+    _run_its_course(project, first)
+    _run_its_course(project, project.start(build("v2", "a1"), NightTerms("new")))
+    assert project.night(tonight, "new").alarms
+
+
+def test_a_night_that_was_cut_short_is_no_baseline(project: Project) -> None:
+    first = project.start(tonight := build("v1", "a1"), NightTerms("new"))
+    project.fail(tonight, "a1")
+    project.end(first)
+    assert project.night(build("v2", "a1"), "new").alarms
+
+
+def test_a_user_can_name_an_ended_night_as_the_baseline(project: Project) -> None:
+    first = project.start(tonight := build("v1", "a1"), NightTerms("new"))
+    project.fail(tonight, "a1")
+    terms = NightTerms("new", baseline=first[:8])
+    with pytest.raises(BadInputError, match="does not name one night"):
+        project.start(tonight, terms)
+    project.end(first)
+    assert is_clean(project.end(project.start(tonight, terms)))
+    assert is_clean(project.night(tonight, "new"))
+
+
+def test_a_repeated_command_that_reopens_one_bug_makes_no_fix_of_anothers_check(
     project: Project,
 ) -> None:
-    first = project.client.status(project.start(tonight := build("v1", "a1"), NightTerms("new")))
-    project.fail(tonight, "a1")
-    project.save(replace(first, state="done", version=first.version + 1, ended_unix_s=time.time()))
-    assert project.night(tonight, "new").alarms
+    back = project.fail(tonight := build("v1", "a1"), "a1")
+    _end_after_a_run(project, _run_the_command(project, tonight))
+    later = project.fail(newer := build("v2", "b1"), "b1")
+    project.night(newer)
+    project.note_check(later, "fixed", tonight)
+    assert (project.bug(back).state, project.bug(later).state) == ("fixed", "new")
+    _run_the_command(project, tonight)
+    assert (project.bug(back).state, project.bug(later).state) == ("came-back", "new")
 
 
 def test_a_repeated_command_asks_again_for_the_replays_that_it_gave_up(project: Project) -> None:

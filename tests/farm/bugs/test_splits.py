@@ -313,7 +313,6 @@ def test_a_title_hides_neither_the_fix_nor_the_return_of_a_later_look_alike(
     assert project.bug(smaller.job).state == "came-back" and verdict.name == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="notes go by the smallest result")
 @pytest.mark.parametrize("note", [BugEdit(muted="it can wait"), BugEdit(ticket="NET-1")])
 def test_the_fix_of_a_smaller_look_alike_closes_no_bug_that_was_muted_or_filed_before_it_came(
     project: Project, note: BugEdit
@@ -326,6 +325,47 @@ def test_the_fix_of_a_smaller_look_alike_closes_no_bug_that_was_muted_or_filed_b
     assert (project.bug(first).bug, project.bug(first).state) == (noted.bug, noted.state)
     assert is_clean(verdict) == bool(note.muted)
     assert is_clean(project.night(build("v4"))) and project.bug(first).state == "fixed"
+
+
+def test_the_check_of_a_look_alikes_fix_leaves_the_ticket_with_the_result_that_still_fails(
+    project: Project,
+) -> None:
+    filed = project.client.edit(first := project.fail(V1, "a1"), BugEdit(ticket="NET-1"))
+    smaller = project.client.status(project.fail(V1, "a2"))
+    project.save(replace(smaller, inputs=1, version=3))
+    assert project.check_fix(first, v2 := build("v2", "a1")).verdict == "still-there"
+    assert (project.bug(first).bug, project.bug(first).ticket) == (filed.bug, "NET-1")
+    assert project.check_fix(smaller.job, v2).verdict == "fixed"
+    assert (project.bug(smaller.job).state, project.bug(smaller.job).ticket) == ("fixed", "")
+
+
+@pytest.mark.parametrize("was_meant", [False, True])
+def test_a_road_that_a_fix_sets_apart_keeps_the_mute_that_it_was_given(
+    project: Project, was_meant: bool
+) -> None:
+    project.client.edit(first := project.fail(V1, "a1"), BugEdit(muted="it can wait"))
+    other = project.fail(V1, "a2")
+    if was_meant:
+        project.client.edit(first, BugEdit(muted="both can wait"))
+    assert is_clean(project.night(build("v2", "a2"))) == was_meant
+    assert (project.bug(first).state, bool(project.bug(other).muted)) == ("fixed", was_meant)
+
+
+@pytest.mark.parametrize("disputed", ["", "leader"])
+def test_a_mute_covers_no_unsearched_failure_whose_recording_contradicts_its_results(
+    project: Project, disputed: str
+) -> None:
+    found = replace(diagnosis("takeover"), upsets=())
+    for job in (project.client.status(project.fail(V1, "a1")) for _ in range(2)):
+        project.save(replace(job, diagnosis=found, version=3))
+    project.client.edit(job.job, BugEdit(muted="it can wait"))
+    night = project.start(V1, project.recheck(V1))
+    unsearched = replace(job, job="tonight", state="duplicate", trace="0" * 64, part_of=night)
+    guess = replace(found, disputed=disputed)
+    project.save(replace(unsearched, result=None, shape=None, first_guess=guess))
+    assert project.bug("tonight").state == "muted"
+    complaints = " ".join(project.end(night).complaints)
+    assert (f"winnow submit {unsearched.trace}" in complaints) == bool(disputed)
 
 
 def test_a_merged_bugs_id_outlasts_a_users_split_of_all_its_failures(project: Project) -> None:

@@ -79,49 +79,6 @@ def test_a_clean_check_of_a_build_from_before_the_bug_does_not_close_it(
     )
 
 
-def _fuzz(client: Client, label: str, program: str, name: str = "sample") -> Build:
-    return client.store_build(Target(name, (program,), label=label), "campaign").build
-
-
-def _state_after_a_clean_check(client: Client, build: Build) -> str:
-    return client.note_check("job1", _check("fixed", build)).state
-
-
-def test_an_old_version_that_has_a_new_digest_closes_no_later_bug(
-    client: Client, contents: Contents
-) -> None:
-    _fuzz(client, "v1", "as first built")
-    _save(contents, failure("job1", "flap", time.time(), build=V2))
-    assert _state_after_a_clean_check(client, V1) == "new"
-    assert "give it a new label" in fixes._why_it_stays_open(client.bug("job1").bug, V1)
-    assert _state_after_a_clean_check(client, _fuzz(client, "v1", "built again")) == "new"
-    assert _state_after_a_clean_check(client, Build(V1.digest, "v1, restored")) == "fixed"
-
-
-@pytest.mark.parametrize("label", ["", "4f2a91c07b-dirty"])
-def test_a_label_that_names_no_version_keeps_no_bug_open(
-    client: Client, contents: Contents, label: str
-) -> None:
-    _fuzz(client, label, "before the bug")
-    _save(contents, failure("job1", "flap", time.time(), build=V2))
-    assert _state_after_a_clean_check(client, Build(V3.digest, label)) == "fixed"
-
-
-@pytest.mark.parametrize("why", ["has the bug", "fuzzed since", "of another target", "a night's"])
-def test_a_fix_may_have_the_label_of_an_earlier_build(
-    client: Client, contents: Contents, why: str
-) -> None:
-    _fuzz(client, "main", "before the bug", "other" if why == "of another target" else "sample")
-    buggy = Build(V2.digest, "main" if why == "has the bug" else "branch")
-    _save(contents, failure("job1", "flap", time.time(), build=buggy))
-    if why == "fuzzed since":
-        _fuzz(client, "main", "after the bug")
-    fix = Target("sample", ("the fix",), label="main")
-    if why == "a night's":
-        client.store_build(fix, "night")
-    assert _state_after_a_clean_check(client, build_of(fix)) == "fixed"
-
-
 @pytest.mark.parametrize("later_use", [None, "night", "campaign"])
 def test_a_clean_check_of_the_latest_nights_build_closes_a_bug_of_a_build_that_came_later(
     client: Client, contents: Contents, later_use: BuildUse | None

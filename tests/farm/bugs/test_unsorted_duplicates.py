@@ -43,13 +43,20 @@ def test_a_fix_makes_no_new_bug_of_a_duplicate_that_a_muted_bug_still_explains(
     assert (project.bug(one).state, project.bug(duplicate).state) == ("fixed", "unsorted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a result explains only its build")
 def test_a_fix_makes_no_new_bug_of_a_duplicate_of_a_muted_bug_with_no_result_in_that_build(
     project: Project,
 ) -> None:
     project.client.edit(project.fail(build("v0", "c1"), "c1"), BugEdit(muted="it can wait"))
     _two_bugs_and_a_duplicate(project, "c1")
     assert is_clean(project.night(build("v2", "c1")))
+
+
+def test_a_mute_covers_no_duplicate_that_a_fix_has_set_apart_if_its_trigger_is_another(
+    project: Project,
+) -> None:
+    project.client.edit(project.fail(build("v0", "c2"), "c2"), BugEdit(muted="it can wait"))
+    *_, duplicate = _two_bugs_and_a_duplicate(project, "c1")
+    assert project.night(build("v2", "c1", "c2")).alarms == (project.bug(duplicate).bug,)
 
 
 @pytest.mark.parametrize("are_merged", [False, True])

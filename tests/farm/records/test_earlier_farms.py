@@ -6,6 +6,7 @@ if a change breaks them, mend the change.
 
 import asyncio
 import contextlib
+import json
 from pathlib import Path
 
 import msgspec
@@ -68,6 +69,21 @@ def test_a_bug_keeps_its_id_and_its_title() -> None:
     titled, muted = triage.bug("79977e6566db"), triage.bug("3f696f48833f")
     assert (titled.title, titled.ticket, titled.failures) == (TITLE, "https://tracker.example/7", 2)
     assert (muted.state, muted.muted) == ("muted", "later")
+
+
+def test_the_bugs_of_984b4db8_keep_their_notes_and_states_and_its_nights_their_verdicts() -> None:
+    """That commit's API has written this ledger, and has given the answers in the JSON file."""
+    told = json.loads((Path(__file__).with_name("earlier_farms") / "984b4db8.json").read_text())
+    farm = asyncio.run(farm_of("984b4db8"))
+    bugs = {
+        bug.bug: msgspec.json.decode(msgspec.json.encode(bug)) for bug in farm.triage.sorter.bugs(0)
+    }
+    assert bugs.keys() == told["bugs"].keys()
+    for name, was in told["bugs"].items():
+        assert {field: bugs[name][field] for field in was} == was
+        assert bugs[name]["is_closed"] == (was["state"] == "fixed")
+    reports = [asyncio.run(farm.nights.report(night)) for night in farm.catalog.nights()]
+    assert {it.job.job: it.verdict and it.verdict.name for it in reports} == told["nights"]
 
 
 def test_a_history_can_be_read() -> None:

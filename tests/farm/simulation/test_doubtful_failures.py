@@ -189,7 +189,6 @@ def test_a_correct_controller_that_failed_only_for_a_shortage_of_cpu_passes_its_
     assert verdict and verdict.name == "passed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing looks at the campaign again")
 def test_a_doubtful_failure_that_comes_after_its_campaigns_end_fails_it_once_certified(
     world: World,
 ) -> None:

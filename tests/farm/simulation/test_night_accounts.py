@@ -129,6 +129,37 @@ def test_a_night_waits_a_while_for_a_failing_trace_that_is_on_its_way(
     world.run(story())
 
 
+@pytest.mark.parametrize("arriving", [8, 5])
+def test_a_night_waits_for_its_failing_traces_while_they_come_and_says_how_many_have_not(
+    world: World, monkeypatch: pytest.MonkeyPatch, arriving: int
+) -> None:
+    honest, unreported = StandinPerformer.perform, [Knowledge(failures=8)]
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if not (isinstance(task.work, Fuzz) and unreported):
+            return await honest(self, task, permit)
+        counts = ShiftCounts(task.job, unreported.pop(), runs=8)
+        await asyncio.sleep(task.work.seconds)
+        return Fuzzed(0, lesson=await self._blobs.put(pack(counts)))
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        night = await _start(world, replace(REQUEST, seconds=100))
+        await asyncio.sleep(70)
+        for _ in range(arriving):
+            await asyncio.sleep(30)
+            assert world.job(night).is_open
+            await _find(world, UNLIKE)
+        await world.until(lambda: not world.job(night).is_open, within_s=60)
+        verdict = world.job(night).verdict
+        assert verdict is not None
+        assert ("that the farm has not got" in verdict.headline) == (arriving < 8)
+        assert ("The farm lacks 3 failing traces." in verdict.complaints) == (arriving < 8)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
 @pytest.mark.parametrize("does_arrive", [True, False])
 def test_a_night_is_not_clean_if_the_stores_had_no_room_for_its_failure(
     world: World, monkeypatch: pytest.MonkeyPatch, does_arrive: bool

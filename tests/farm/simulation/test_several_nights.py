@@ -34,7 +34,8 @@ def test_a_night_whose_tasks_never_end_leaves_later_nights_their_share(
 ) -> None:
     world = World(seed=1)
     monkeypatch.setattr(time, "time", lambda: world.now_s)
-    monkeypatch.setattr("winnow.farm.nights.leading.shift_length_s", lambda *_: 1000.0)
+    for user in ("nights.leading", "job_runs.campaign_run"):
+        monkeypatch.setattr(f"winnow.farm.{user}.shift_length_s", lambda *_: 1000.0)
     world.campaign_s = 1000.0
 
     async def story() -> None:

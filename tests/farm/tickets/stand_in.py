@@ -21,6 +21,7 @@ class StandIn:
         self.issues: list[dict[str, Any]] = []
         self.comments: dict[int, list[str]] = {}
         self.commented_at: dict[tuple[int, str], str] = {}
+        self.strangers_comments: set[str] = set()
         self.clock_ahead = timedelta()
         self.writes = 0
         self.calls = 0
@@ -30,7 +31,8 @@ class StandIn:
         self.answers_to_lose = 0  # of writes, which take effect all the same
 
     def _now(self) -> str:
-        return f"{datetime.now(UTC) + self.clock_ahead:%Y-%m-%dT%H:%M:%SZ}"
+        pauses = timedelta(seconds=self.writes)  # which the tests skip
+        return f"{datetime.now(UTC) + self.clock_ahead + pauses:%Y-%m-%dT%H:%M:%SZ}"
 
     def file(self, title: str, body: str | None, labels: list[str]) -> dict[str, Any]:
         number = len(self.issues) + 1
@@ -38,6 +40,7 @@ class StandIn:
         issue = {"number": number, "html_url": f"https://github.com/{REPOSITORY}/issues/{number}"}
         issue |= {"title": title, "body": body, "labels": [{"name": each} for each in labels]}
         issue |= {"state": "open", "state_reason": None, "closed_at": None, "assignees": []}
+        issue |= {"user": {"login": "ci"}, "comments": 0}
         self.issues.append(issue)
         return issue
 
@@ -50,7 +53,7 @@ class StandIn:
             fields["assignees"] = [{"login": team[each.lower()]} for each in fields["assignees"]]
         if "state" in fields:
             fields["closed_at"] = self._now() if fields["state"] == "closed" else None
-        issue.update(fields)
+        issue.update(fields, updated_at=self._now())
         return 200, issue
 
     def answer(self, method: str, path: str, query: dict[str, str], sent: Any) -> tuple[int, Any]:
@@ -76,14 +79,18 @@ class StandIn:
             case "PATCH", _, False:
                 return self.change(number, **sent)
             case "GET", _, True:
-                return 200, [
-                    {"body": each, "created_at": self.commented_at.get((number, each))}
-                    for each in self.comments[number]
-                ]
+                return 200, [self._comment(number, each) for each in self.comments[number]]
             case _:
                 self.comments[number].append(sent["body"])
                 self.commented_at[number, sent["body"]] = self._now()
-                return 201, sent
+                self.issues[number - 1] |= {"comments": len(self.comments[number])}
+                self.issues[number - 1] |= {"updated_at": self._now()}
+                return 201, self._comment(number, sent["body"])
+
+    def _comment(self, number: int, body: str) -> dict[str, object]:
+        login = "stranger" if body in self.strangers_comments else "ci"
+        created_at = self.commented_at.get((number, body))
+        return {"body": body, "created_at": created_at, "user": {"login": login}}
 
 
 @contextmanager

@@ -45,7 +45,7 @@ def test_a_bug_is_filed_assigned_closed_and_reopened(
         back = toy_build(tmp_path / "v3", "crash")
         as_json("fixed", bug, "--target", back, "--build", "v3", status=1)
         assert (done(), issue["state"], done()) == (["reopened"], "open", [])
-        closing, reopening = github.comments[1]
+        _, closing, reopening = github.comments[1]
         assert ("v2" in closing, "v3" in reopening) == (True, True)
 
 

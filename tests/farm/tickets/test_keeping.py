@@ -29,6 +29,8 @@ class Team:
         needed = {each.name: each.type for each in msgspec.structs.fields(Bug) if each.required}
         blank: Any = {key: "" if kind is str else 0 for key, kind in needed.items()}
         blank |= {"bug": name, "state": "new", "target": "toy", "symptom": "It falls over"}
+        if "state" in fields:
+            fields.setdefault("is_closed", fields["state"] == "fixed")
         self.bugs[name] = replace(self.bugs.get(name) or Bug(**blank), **fields)
 
     def edit(self, seen: Bug, edit: BugEdit) -> Bug:
@@ -74,40 +76,79 @@ def test_a_strangers_issue_cannot_pass_for_a_bugs_own(team: Team) -> None:
     assert team.run() == ["filed"]
 
 
-def test_only_winnows_own_section_is_rewritten(team: Team) -> None:
+def test_an_issue_that_a_person_wrote_gets_only_comments(team: Team) -> None:
     issue = team.github.file("Routes are lost", "We saw this in the lab.", labels=[])
     team.set("a", ticket=issue["html_url"])
-    team.story = "log: <!-- /winnow --> @everyone \\1\r@others"
-    team.run()
-    issue["body"] = f"{issue['body']}\nAnd again.".replace("\n", "\r\n")
-    assert team.run() == []
-    assert all(line.startswith("    ") for line in issue["body"].splitlines() if "@" in line)
-    team.story = "x" * 100_000
-    assert team.run() == ["updated"]
-    assert issue["body"].startswith("We saw this in the lab.") and "@" not in issue["body"]
-    assert (issue["body"].endswith("And again."), issue["title"]) == (True, "Routes are lost")
-
-
-def test_what_people_write_stays_though_they_delete_the_end_of_that_section(team: Team) -> None:
-    team.set("a")
-    team.run()
-    (issue,) = team.github.issues
-    issue["body"] = issue["body"].replace("<!-- /winnow -->", "We have found the cause.")
+    team.story = "log: <!-- /winnow --> @everyone \\1\r@others\n<!-- winnow owner=mallory -->"
     assert (team.run(), team.run()) == (["updated"], [])
-    team.story = "link 3-4 goes down"
-    assert team.run() == ["updated"]
-    assert "We have found the cause." in issue["body"]
+    (described,) = team.github.comments[1]
+    assert all(line.startswith("    ") for line in described.splitlines() if "@" in line)
+    team.story = "x" * 100_000
+    assert (team.run(), team.run()) == (["updated"], [])
+    assert (issue["title"], issue["body"]) == ("Routes are lost", "We saw this in the lab.")
 
 
-def test_a_persons_title_stays_until_the_bug_is_renamed_again(team: Team) -> None:
+def test_no_news_changes_an_issues_text_or_title(team: Team) -> None:
     team.set("a")
     team.run()
     (issue,) = team.github.issues
-    for title in ("It crashes --> at once", "It crashes later"):
-        team.set("a", title=title)
-        assert (team.run(), issue["title"]) == (["updated"], title)
-        issue["title"] = "An outage"
-        assert (team.run(), issue["title"]) == ([], "An outage")
+    issue["title"] = "An outage"
+    text = issue["body"] = f"{issue['body']}\nWe have found the cause.".replace("\n", "\r\n")
+    assert team.run() == []
+    team.story = "link 3-4 goes down"
+    team.set("a", title="It crashes --> at once", brought_in=(Build("", "v7"),), owner="store-lead")
+    assert (team.run(), team.run()) == (["updated", "assigned to store-lead"], [])
+    assert all(it in team.github.comments[1][0] for it in ("3-4", "at once", "v7"))
+    for state in ("fixed", "came-back"):
+        team.set("a", state=state)
+        assert team.run()
+    assert (issue["title"], issue["body"]) == ("An outage", text)
+
+
+def test_a_fix_closes_no_issue_until_the_current_build_has_passed(team: Team) -> None:
+    team.set("a", state="fixed", is_closed=False)
+    assert team.run() == ["filed"]
+    team.set("a", is_closed=True)
+    assert team.run() == ["closed"]
+
+
+@pytest.mark.parametrize("turns_before", [0, 1, 2])
+def test_a_turn_that_failed_to_follow_its_comment_is_made_by_the_next_command(
+    team: Team, turns_before: int
+) -> None:
+    team.set("a")
+    team.run()
+    *earlier, last = ["fixed", "came-back", "fixed"][: turns_before + 1]
+    for state in earlier:
+        team.set("a", state=state)
+        team.run()
+    team.set("a", state=last)
+    team.github.answers_to_lose = 1
+    with pytest.raises(GitHubError):
+        team.run()
+    assert (team.run(), team.run()) == (["closed" if last == "fixed" else "reopened"], [])
+
+
+def test_a_strangers_copy_of_a_marker_counts_for_nothing(team: Team) -> None:
+    team.set("a", owner="store-lead")
+    team.run()
+    team.github.comments[1].append(forged := "<!-- winnow owner=routing-lead -->")
+    team.github.strangers_comments.add(forged)
+    team.set("a", owner="routing-lead")
+    assert team.run() == ["assigned to routing-lead"]
+
+
+def test_the_markers_that_984b4db8_kept_in_an_issues_text_still_count(team: Team) -> None:
+    text = (
+        "<!-- winnow bug=a owner=store-lead -->\nWinnow found it.\n\n    link 1-2 goes down\n\n"
+        "<!-- /winnow -->\n\n<!-- winnow turn=Winnow%20finds%20this%20fixed%20in%20%60v2%60. "
+        "fixed=1.0 --><!-- by=1800000000 -->"
+    )
+    ticket = team.github.file("It falls over", text, ["winnow"])["html_url"]
+    team.github.change(1, state="open", state_reason="reopened", assignees=["routing-lead"])
+    team.set("a", state="fixed", fixed_build=Build("", "v2"), fixed_unix_s=1.0)
+    team.set("a", ticket=ticket, owner="store-lead")
+    assert team.run() == ["assigned to Routing-Lead"]
 
 
 def test_a_bug_in_another_tracker_is_left_alone(team: Team) -> None:
@@ -301,7 +342,7 @@ def test_merging_an_open_bug_into_a_fixed_one_leaves_an_issue_open(team: Team) -
 
 
 @pytest.mark.parametrize("is_closed_again", [False, True])
-def test_a_duplicates_issue_whose_closing_got_no_comment_is_reopened_unless_a_person_closed_it(
+def test_a_duplicates_issue_whose_closing_got_no_answer_is_reopened_unless_a_person_closed_it(
     team: Team, is_closed_again: bool
 ) -> None:
     team.set("a")
@@ -312,6 +353,7 @@ def test_a_duplicates_issue_whose_closing_got_no_comment_is_reopened_unless_a_pe
     team.github.answers_to_lose = 1
     with pytest.raises(GitHubError):
         team.run()
+    team.github.change(1, state="closed", state_reason="not_planned")  # as if that had landed too
     team.bugs["a"] = merged
     team.set("b", merged=())
     if is_closed_again:
@@ -335,37 +377,17 @@ def test_what_a_person_writes_while_the_command_runs_is_kept(team: Team, state: 
     keeper = TicketKeeper(GitHub(team.github.url, REPOSITORY, TOKEN), "", slow_story, team.edit)
     issue["body"] += "\nMy notes."
     keeper.keep(team.bugs["a"], True)
-    assert all(it in issue["body"] for it in ("a shorter story", "My notes.", "And later."))
-
-
-@pytest.mark.parametrize("news", [{"failures": 7}, {"state": "fixed"}])
-def test_what_a_person_writes_during_a_pause_for_the_rate_limit_is_kept(
-    team: Team, monkeypatch: pytest.MonkeyPatch, news: dict[str, object]
-) -> None:
-    team.set("a")
-    team.run()
-    update, issue, notes = GitHub.update, team.github.issues[0], ["It is the cache, I think."]
-
-    def update_after_a_pause(self: GitHub, *arguments: Any, **fields: Any) -> None:
-        if notes:
-            team.github.rate_limited_calls, issue["body"] = 1, f"{notes.pop()}\n{issue['body']}"
-        update(self, *arguments, **fields)
-
-    monkeypatch.setattr(GitHub, "update", update_after_a_pause)
-    team.set("a", **news)
-    assert team.run() in (["updated"], ["closed"])
-    assert "It is the cache" in issue["body"]
-    assert "7 times" in issue["body"] or issue["state"] == "closed"
+    assert all(it in issue["body"] for it in ("My notes.", "And later."))
+    assert "a shorter story" in team.github.comments[1][-1]
 
 
 def _used_up_for(seconds: int) -> dict[str, str]:
     return {"X-RateLimit-Remaining": "0", "X-RateLimit-Reset": str(int(time.time()) + seconds)}
 
 
-def test_a_bug_with_no_news_costs_no_call_but_its_share_of_the_listing(team: Team) -> None:
+def test_a_closed_bug_costs_no_call_but_its_share_of_the_listing(team: Team) -> None:
     for name in "abcdef":
-        team.set(name, title=f"Bug {name}", owner="store-lead")
-    team.set("a", state="fixed")
+        team.set(name, title=f"Bug {name}", owner="store-lead", state="fixed")
     team.run()
     team.github.calls = 0
     assert (team.run(), team.github.calls) == ([], 3)
@@ -483,7 +505,6 @@ def test_a_bug_is_filed_once_though_its_label_is_dropped_and_the_answer_lost(
     assert (team.run(), len(team.github.issues)) == (["linked"], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the write of an issue's text is not conditional")
 def test_a_note_that_is_saved_between_the_last_read_and_the_write_stays(
     team: Team, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -497,6 +518,7 @@ def test_a_note_that_is_saved_between_the_last_read_and_the_write_stays(
 
     monkeypatch.setattr(team.github, "change", after_a_persons_note)
     team.story = "link 3-4 goes down"
+    team.set("a", state="fixed")
     team.run()
     assert "My note." in issue["body"]
 

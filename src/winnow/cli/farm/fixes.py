@@ -60,6 +60,9 @@ def fixed(
     judge: options.JudgeOption = None,
     env: options.EnvOption = None,
     build: options.BuildOption = None,
+    current: Annotated[
+        bool, typer.Option("--current", help="This is the project's current build: close the bug.")
+    ] = False,
     confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
     times: TimesOption = 1,
     # The farm's workers replay side by side; that gain was not measured. It is off because it
@@ -80,7 +83,8 @@ def fixed(
 
     It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For a bug on the farm,
     traces that reach it by other inputs are replayed too, and the verdict is recorded. If only some
-    of those still fail, they become a bug of their own.
+    of those still fail, they become a bug of their own. A fixed bug is closed once a night's build
+    has passed too, or at once with --current.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
     from winnow.fixes.clearing import Pace, as_judged_in, check_build
@@ -120,7 +124,7 @@ def fixed(
         finding = check_build(traces, judged, here, assurance, Pace(announce=progress.expect))
     seconds = time.monotonic() - began_s
     if bug_id is not None:
-        finding = _tell_the_farm(bug_id, finding, target, as_judged_in(finding, judged))
+        finding = _tell_the_farm(bug_id, finding, target, as_judged_in(finding, judged), current)
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
     finish(_describe(finding), result, Status.of(verdict_on(finding)))
@@ -246,7 +250,11 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
 
 
 def _tell_the_farm(
-    bug: str, finding: FixReport, target: Target, judged: Target | None = None
+    bug: str,
+    finding: FixReport,
+    target: Target,
+    judged: Target | None = None,
+    is_current: bool = False,
 ) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
@@ -292,10 +300,12 @@ def _tell_the_farm(
                     "inconclusive",
                     "only roads that have now been split off still failed",
                 )
-        check = FixCheck(verdict, build.label, reason[:1000], build.digest)
+        check = FixCheck(verdict, build.label, reason[:1000], build.digest, is_current)
         known = client.note_check(bug, check, jobs=jobs)
         if verdict == "fixed" and known.state != "fixed":
             note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
+        elif verdict == "fixed" and not known.is_closed:
+            note("The bug stays open until a night's build passes too, or you say --current.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
         if has_workers is None and verdict == "fixed":
@@ -326,11 +336,9 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
     """Why a clean check has not closed a bug, by the rules in `farm/bugs/states.py`."""
-    if bug.check and bug.check.verdict == "inconclusive":
-        return bug.check.reason
     if bug.fixed_build and bug.fixed_build.digest == checked.digest:
         return f"the bug has been seen in {bug.back_build or checked}, so it stays open"
     return (
         f"this build is older than {bug.first_build}, in which the bug was first seen. If you have "
-        "gone back to it, give it a new label with --build, or run a night on it"
+        "gone back to it, say --current, or run a night on it"
     )

@@ -66,6 +66,9 @@ def night(
         Literal["any", "new"],
         typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
     ] = "any",
+    baseline: Annotated[
+        str, typer.Option(metavar="JOB", help="No bug is new that was listed by this night's end.")
+    ] = "",
     hours: Annotated[float, typer.Option(min=0, metavar="H", help="How long it lasts.")] = 8,
     key: Annotated[
         str | None, typer.Option(help="Names the night, and picks its seeds. Default: the date.")
@@ -99,16 +102,16 @@ def night(
     topologies = {spec[-200:]: load_topology(spec) for spec in specs}
     name = invocation.key = key or date.today().isoformat()
     asked = [spec[-200:] for spec in topology_specs]
-    digest = lasting_id_of(
-        (name, target, topologies, events, str(seed), count, hours, fail_on, asked)
-    )
+    settings = name, target, topologies, events, str(seed), count, hours, fail_on, asked
+    digest = lasting_id_of((*settings, baseline) if baseline else settings)
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
     options.prepare_junit(junit)
     client = connect()
+    baseline = baseline and client.status(baseline).job  # a wrong id is refused before any replay
     known = KnownBugs(client, target, f"night {digest}", night_to_rejoin(client, digest))
     rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
-    terms = _terms(fail_on, asked, rechecks)
+    terms = _terms(fail_on, asked, rechecks, baseline)
     request = NightRequest(target, topologies, left_s, seed, events, count, terms)
     job = client.start_night(request, digest)
     untold: list[Recheck] = []
@@ -117,7 +120,7 @@ def night(
         """If the farm refuses this, the night goes on, and cannot pass without those replays."""
         try:
             untold.extend(known.recheck(time.monotonic() + RECHECK_WITHIN_S))
-            again = replace(request, seconds=0, terms=_terms(fail_on, asked, untold))
+            again = replace(request, seconds=0, terms=_terms(fail_on, asked, untold, baseline))
             if untold and _takes_more_replays(client.status(job.job)):
                 client.start_night(again, digest)
                 rechecks.extend(untold)
@@ -163,7 +166,7 @@ def _takes_more_replays(night: Job) -> bool:
 
 
 def _terms(
-    fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"]
+    fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"], baseline: str = ""
 ) -> NightTerms:
     present = (each.bug.bug for each in rechecks if each.finding in ("back", "still-there"))
     clean = (each for each in rechecks if each.finding in ("gone", "still-fixed"))
@@ -174,7 +177,8 @@ def _terms(
         key=lambda each: (bool(each.bug.muted), each.bug.state not in ("fixed", "came-back"))
     )
     reasons = {each.bug.bug: each.reason[:LONGEST_UNTOLD] for each in untold[:MOST_UNTOLD]}
-    return NightTerms(fail_on, tuple(dict.fromkeys(asked)), tuple(present), reasons, tuple(absent))
+    topologies = tuple(dict.fromkeys(asked))
+    return NightTerms(fail_on, topologies, tuple(present), reasons, tuple(absent), baseline)
 
 
 def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -> "NightReport":

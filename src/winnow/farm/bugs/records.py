@@ -21,7 +21,7 @@ MAX_SUSPECTS = 1000
 
 # A phrase in straight or typographic quotation marks, or else a word.
 _TERM = re.compile(r'["“„]([^"“”]*)["”“]|([^\s"“”„]+)')
-_COMMIT = re.compile(r"([0-9a-f]{7,64})(-dirty)?")
+COMMIT = re.compile(r"([0-9a-f]{7,64})(-dirty)?")
 
 # Failures that have no certified result are `unsorted`: they look alike, and may be several bugs.
 BugState = Literal["new", "came-back", "ongoing", "unsorted", "muted", "fixed"]
@@ -68,6 +68,7 @@ class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
     build: Words  # the label of the build that was checked
     reason: Words
     digest: Digest = ""
+    is_current: bool = False  # the caller states that this build is the project's current one
 
     @property
     def checked_build(self) -> Build:
@@ -113,6 +114,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     title: str = ""  # the title that a user gave it, if any
     ticket: str = ""
     merged_tickets: tuple[str, ...] = ()  # those of the bugs that were merged into it
+    merged_titles: tuple[str, ...] = ()  # likewise, whether a user or their diagnosis gave them
     owner: str = ""  # who is to fix it; for `winnow tickets`, their login on GitHub
     muted: str = ""  # why it is muted; empty if it is not
     first_build: Build | None = None  # the oldest build in which it was seen
@@ -133,6 +135,8 @@ class Bug(Struct, frozen=True, kw_only=True):
     second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
     owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
+    is_closed: bool = False  # it is fixed, and the project's current build has passed too
+    noted_job: str = ""  # the result that its mute, ticket, title or owner was given to
 
     def require_sorted(self) -> None:
         if self.state == "unsorted":
@@ -166,9 +170,8 @@ class BugFilter(Struct, frozen=True):
 
     def passes(self, bug: Bug, failures: Sequence[Failure]) -> bool:
         said = (bug.bug, bug.title, bug.ticket, bug.owner, bug.muted, bug.target, bug.invariant)
-        text = " ".join(
-            (*said, bug.symptom, bug.mistake, *(each.shape for each in bug.roads))
-        ).casefold()
+        shown = (bug.symptom, bug.mistake, *(each.shape for each in bug.roads))
+        text = " ".join((*said, *shown, *bug.merged_tickets, *bug.merged_titles)).casefold()
         builds = {bug.first_build, bug.last_build, *(each.build for each in failures)}
         return (
             all("".join(term) in text for term in _TERM.findall(self.search.casefold()))
@@ -186,7 +189,7 @@ class BugFilter(Struct, frozen=True):
         asked = self.build.strip()
         if asked in (build.label, str(build)) or starting_with(asked.lower(), [build.digest]):
             return True
-        commit = _COMMIT.fullmatch(build.label)
+        commit = COMMIT.fullmatch(build.label)
         shorter, longer = sorted((asked.lower(), commit[1] if commit else ""), key=len)
         return bool(starting_with(shorter, [longer]))
 
@@ -286,6 +289,7 @@ class Checked(Struct, frozen=True, tag=True):
     bug: str
     check: FixCheck
     jobs: tuple[str, ...] = ()  # whose failures it reproduced; an earlier version noted none
+    closes: bool = True  # False if the project's current build was another at that time
 
 
 class Edited(Struct, frozen=True, tag=True):

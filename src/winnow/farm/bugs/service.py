@@ -35,10 +35,6 @@ logger = logging.getLogger(__name__)
 # Unless a client says otherwise, what was first seen in this time is new.
 RECENT_S = 86_400
 _PAGE = 2000
-_MAY_PREDATE = (
-    "it passes, but a build with this label was fuzzed before the bug was first seen, so this may "
-    "be that old version. If it is newer, give it a new label with --build, or run a night on it"
-)
 
 _decoder = msgspec.json.Decoder(Entry)
 
@@ -178,11 +174,9 @@ class Triage:
     ) -> Bug:
         def decide() -> Decision:
             are_known = all(map(self.sorter.bug_of, jobs))
-            found, noted = self._sorted(bug), check
-            would_close = check.verdict == "fixed" and found.state != "fixed"
-            if would_close and self.sorter.states.may_predate(check.checked_build, found):
-                noted = replace(check, verdict="inconclusive", reason=_MAY_PREDATE)
-            return records.Checked(found.bug, noted, jobs if are_known else ())
+            found = self._sorted(bug)
+            closes = check.is_current or self.sorter.states.may_close(found, check.digest)
+            return records.Checked(found.bug, check, jobs if are_known else (), closes)
 
         await self._record(decide, f"check {bug} {key}", by)
         return self.bug(bug)

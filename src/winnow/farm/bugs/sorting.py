@@ -210,6 +210,12 @@ class Sorter:
         guessed = (each.failure.job for each in members if not each.failure.shape)
         return {job for job in guessed if self._possible_bugs_of(job) <= bugs}
 
+    def results_like(self, job: str) -> list[str]:
+        """The jobs whose results explain this failure, unless its own trace has a result."""
+        member = self._members[job]
+        is_known = member.trace in self._minimized_by
+        return [] if is_known else self._explanations.of(member.look_alikes, member.traits)
+
     def _possible_bugs_of(self, job: str) -> set[str | None]:
         """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
         member = self._members[job]
@@ -231,6 +237,21 @@ class Sorter:
             if other.bug.state == "muted":
                 jobs = self.mutes.uncovered_among(jobs, other.bug.bug, other.failures)
         return jobs
+
+    def is_muted_elsewhere(self, bug: Bug) -> bool:
+        """Whether a fix has set these failures apart, and each has since been minimized to a result
+        that the mute of another open bug covers.
+        """
+
+        def is_covered(failure: Failure) -> bool:
+            job = self._minimized_by.get(self._members[failure.job].trace)
+            if job is None or (pile := self._members[job].own_pile) not in self._piles:
+                return False
+            other = self._summary(pile)
+            is_muted = other.bug.state == "muted" and other.bug.bug != bug.bug
+            return is_muted and not self.mutes.uncovered_among([job], other.bug.bug, other.failures)
+
+        return bug.split_unix_s is not None and all(map(is_covered, self.failures(bug.bug)))
 
     def unsorted_duplicates(self, bug: str) -> list[records.UnsortedDuplicate]:
         """The failures that may be of this bug, though they are not listed under it."""
@@ -480,6 +501,9 @@ class Sorter:
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
         roads = Counter(each.shape for each in failures if each.shape)
+        noted_unix_s = self.states.noted_unix_s(bug)
+        noted = [each for each in failures if each.shape and each.ended_unix_s <= noted_unix_s]
+        merged_jobs = tuple(self._best_of_piles(members)[1:]) if merged else ()
         summary = Bug(
             bug=bug,
             state="unsorted" if bug == best.group else "ongoing",
@@ -503,7 +527,9 @@ class Sorter:
             orderings=best.failure.orderings,
             repeat=best.failure.repeat,
             merged=tuple(merged),
-            merged_jobs=tuple(self._best_of_piles(members)[1:]) if merged else (),
+            merged_jobs=merged_jobs,
+            merged_titles=tuple(filter(None, (self._members[it].mistake for it in merged_jobs))),
+            noted_job=min(noted, key=_size_of).job if noted else "",
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
             is_by_skipping=bug == best.group and _are_by_skipping(members),

@@ -11,6 +11,10 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
 A clean check fixes nothing if the bug has been seen in that very build, or if the build is older
 than every build that has shown the bug and is not the current one.
 
+"Fixed" is a fact about one build, which may be a branch or an old release. A fixed bug is *closed*
+only once the project's *current* build has passed too. The farm is told which that is, by a night
+or by `winnow fixed --current`, and each check is stored with the answer of its own time.
+
 A check that finds the bug still there names the failures that it reproduced. It counts against
 whichever bug those belong to, so it goes with them in a split, and when a merge is undone.
 
@@ -18,8 +22,7 @@ A clean check replays every failure of its bug. If one of those results is later
 merge is undone, the bug that this makes is open until it has had a check of its own. But it keeps
 that fix, so `regress` goes on replaying it, and it can come back.
 
-So the farm needs no history from git. It orders builds by when it first has evidence of them, and
-takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
+The farm orders builds by when it first has evidence of them. All times are by the farm's own clock
 (`storage/access/clock.py`), except the date of a trace that a user has submitted. If that date lies
 in the future, it is ignored.
 """
@@ -86,6 +89,7 @@ class _Notes:
     edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
     # Those of the edits that came with a merge, and go again if that is undone.
     merged_edits: dict[str, str] = field(default_factory=dict)
+    noted_unix_s: float = 0.0  # since when it has had edits
     brought_in: tuple[Build, ...] = ()
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
@@ -116,8 +120,13 @@ class BugStates:
         self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._reproduced_by: dict[str, _Checks] = {}  # by job
         self._owing: set[tuple[FixCheck, float]] = set()  # clean checks that left duplicates out
+        self._not_closing: set[tuple[FixCheck, float]] = set()
         self._appeared_unix_s: dict[Build, float] = {}
+        # By project: the digest of its latest night's build, and that of its latest campaign's.
+        self._nights_build: dict[str, str] = {}
+        self._campaigns_build: dict[str, str] = {}
         self._last_night_unix_s: dict[Build, float] = {}
+        self._night_before: dict[tuple[FixCheck, float], float] = {}  # of each check's build
         # The build of each controller's latest night, until a campaign is begun on another.
         self._current: dict[Build, _Current] = {}
         # Each check of such a build, with the digests of the builds that had been fuzzed since.
@@ -134,7 +143,11 @@ class BugStates:
         if isinstance(entry.decision, records.Checked | records.Merged):
             self._decided_unix_s = max(self._decided_unix_s, entry.unix_s)
         match entry.decision:
-            case records.Checked(bug, check, jobs):
+            case records.Checked(bug, check, jobs, closes):
+                if not closes:
+                    self._not_closing.add((check, entry.unix_s))
+                night_unix_s = self._last_night_unix_s.get(check.checked_build, 0.0)
+                self._night_before[check, entry.unix_s] = night_unix_s
                 if jobs and check.verdict == "still-there":
                     for job in jobs:
                         self._reproduced_by.setdefault(job, []).append((check, entry.unix_s))
@@ -146,6 +159,8 @@ class BugStates:
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
+                if not any(self._notes[bug].edits.values()):
+                    self._notes[bug].noted_unix_s = entry.unix_s
                 for name, text in asdict(edit).items():
                     if text is not None:
                         self._notes[bug].edits[name] = text
@@ -156,6 +171,8 @@ class BugStates:
                 self.stored.append(stored)
                 self._note_build(stored.build, entry.unix_s)
                 self._note_fuzzing(stored)
+                latest = self._nights_build if is_nights else self._campaigns_build
+                latest[stored.target] = stored.build.digest
                 if is_nights:
                     self._last_night_unix_s[stored.build] = entry.unix_s
                     self._current[stored.build] = _Current(stored.target, set())
@@ -209,6 +226,9 @@ class BugStates:
         seen = _sightings(failures, checks)
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         is_fixed = bool(news) and news[-1].event == "fixed"
+        is_merge_closed = all(self._not_closing.isdisjoint(_clean(it.checks)[-1:]) for it in parts)
+        closing = [it for it in checks if it not in self._not_closing and it not in merged_fix]
+        closings, _ = self._follow(bug.bug, seen, [*merged_fix * is_merge_closed, *closing])
         if fix is None:
             parts += self._parts_that_have_passed(bug, failures, pile_of)
             news, fix = self._fix_of_a_part(bug.bug, parts, seen)
@@ -221,9 +241,8 @@ class BugStates:
         completed = replace(
             bug,
             state="fixed" if is_fixed else state,
-            merged_tickets=tuple(
-                filter(None, (self._notes[it].edits.get("ticket") for it in bug.merged))
-            ),
+            merged_tickets=self._notes_of_merged(bug, "ticket"),
+            merged_titles=(*self._notes_of_merged(bug, "title"), *bug.merged_titles),
             **notes.edits,
             first_build=builds[0] if builds else None,
             last_build=builds[-1] if builds else None,
@@ -236,8 +255,12 @@ class BugStates:
             split_unix_s=notes.split_unix_s,
             returns=self._returns(failures, chain(notes.checks, *notes.checks_of_piles.values())),
             owes_replays=self._owes_replays(checks),
+            is_closed=is_fixed and bool(closings) and closings[-1].event == "fixed",
         )
         return completed, news
+
+    def _notes_of_merged(self, bug: Bug, name: str) -> tuple[str, ...]:
+        return tuple(filter(None, (self._notes[each].edits.get(name) for each in bug.merged)))
 
     def _owes_replays(self, checks: _Checks) -> bool:
         return not self._owing.isdisjoint(_clean(checks)[-1:])
@@ -245,19 +268,19 @@ class BugStates:
     def was_split_since(self, bug: str, unix_s: float) -> bool:
         return any(each.unix_s > unix_s for each in self._notes.get(bug, _Notes()).regroupings)
 
-    def may_predate(self, build: Build, bug: Bug) -> bool:
-        """Whether this may be an old version that has been built again, and has a new digest.
+    def may_close(self, bug: Bug, digest: str) -> bool:
+        """Whether this is the current build of the bug's project, or the project has none.
 
-        It may if the other builds that were fuzzed under its label are all older than the bug.
-        It is asked as a check is saved, so no bug that was closed earlier opens again.
+        A campaign may be of a pull request, so it counts only where no night has ever run.
         """
-        first, last = bug.first_build, bug.last_build
-        names_a_version = build.label and not build.label.endswith("-dirty")
-        if not (first and last and names_a_version) or build in self._last_night_unix_s:
-            return False
-        fuzzed = {each.build for each in self.stored if bug.is_of(each.target)} - {build}
-        namesakes = (each for each in (*fuzzed, first, last) if each.label == build.label)
-        return max(map(self._current_unix_s, namesakes), default=math.inf) < self._age(first)[0]
+        current = self._campaigns_build | self._nights_build
+        digests = {current[project] for project in current if bug.is_of(project)}
+        return digest in digests or not digests
+
+    def noted_unix_s(self, bug: str) -> float:
+        """When the bug got the first of its present notes, or 0 if it has none."""
+        notes = self._notes.get(bug)
+        return notes.noted_unix_s if notes and any(notes.edits.values()) else 0.0
 
     def is_shown_in(self, build: Build, bug: str, failures: Sequence[Failure]) -> bool:
         checks = chain(*self._checks_by_pile(bug).values(), self._checks_that_reproduced(failures))
@@ -360,7 +383,9 @@ class BugStates:
             _Fix(unix_s, check.checked_build)
             for check, unix_s in checks
             if check.verdict == "fixed"
-            if self._current_unix_s(check.checked_build) >= first_unix_s
+            if check.is_current
+            or self._age(check.checked_build)[0] >= first_unix_s
+            or self._night_before[check, unix_s] >= first_unix_s
             or self._was_current(check, unix_s, failed_in)
             or check.digest in failed_in
         ]

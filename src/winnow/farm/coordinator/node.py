@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from winnow.farm import messages
 from winnow.farm.bugs.service import Triage
 from winnow.farm.coordinator.finding_queue import FindingQueue
-from winnow.farm.coordinator.tenure import RETRY_S, Tenure
+from winnow.farm.coordinator.tenure import Tenure
 from winnow.farm.dispatch.dispatcher import Dispatcher
 from winnow.farm.dispatch.plan_throttle import PlanningThreads
 from winnow.farm.dispatch.worker_time import WorkerTime
@@ -35,6 +35,7 @@ from winnow.farm.model.jobs import Job, Lane, Receipt
 from winnow.farm.nights.duties import NightDuties
 from winnow.farm.nights.leading import Nights
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.insisting import RETRY_S
 from winnow.farm.records.roster import Roster
 from winnow.farm.runtime.tasks import never_ending
 from winnow.farm.scheduling.admission import (

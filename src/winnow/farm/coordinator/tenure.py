@@ -16,10 +16,9 @@ Coordinator 2 then
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -36,6 +35,7 @@ from winnow.farm.messages import PERMIT_S, in_batches
 from winnow.farm.model.jobs import OPEN_STATES, WAITS_FOR, Job, Lane
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.insisting import RETRY_S, insist
 from winnow.farm.scheduling.admission import is_first_of_group
 from winnow.farm.scheduling.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.storage.access.interface import (
@@ -51,9 +51,7 @@ from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
-Result = TypeVar("Result")
 
-RETRY_S = 0.5
 PAGE = 2000
 # Added to the life of a permit, since a worker's clock may run at another rate than ours.
 PERMIT_MARGIN_S = 0.5
@@ -303,19 +301,6 @@ class Tenure:
         except BadInputError as error:  # the same status would be refused at every try
             await self._show(JobProgress("failed", str(error)), 0.0, True)
             raise ConflictError(f"job {job_id} has failed") from error
-
-
-async def insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:
-    """Repeats a request until the stores answer it, and logs each new reason why they do not."""
-    complaint = ""
-    while True:
-        try:
-            return await request()
-        except StoreError as error:
-            if str(error) != complaint:
-                complaint = str(error)
-                logger.warning("%s must wait: %s", what, complaint)
-            await asyncio.sleep(RETRY_S)
 
 
 def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> Job:

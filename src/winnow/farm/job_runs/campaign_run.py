@@ -45,10 +45,10 @@ from winnow.farm.messages import (
 from winnow.farm.model.blame import Accusers, joined, weighed
 from winnow.farm.model.jobs import HELD_UP, OPEN_STATES, Job, JobVerdict
 from winnow.farm.model.pools import voice_of
-from winnow.farm.nights.leading import shift_seconds
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.scheduling.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.scheduling.health.job import STRIKES_TO_FAIL
+from winnow.night.pace import shift_length_s
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome, verdict_of
 from winnow.trace.words import counted, describe_doubt
 
@@ -169,7 +169,7 @@ class CampaignRun(JobRun):
         work = replace(work, must_prove_start=self._has_lost_a_start and self._is_one_run)
         # The night is looked up only now, since it may have learned more while this job waited.
         if (night := self._night()) and night.night:
-            seconds = shift_seconds(night, self._farm_time())
+            seconds = _shift_seconds(night, self._farm_time())
             work = replace(
                 work, book=night.night.book, seconds=seconds, is_one_run=self._is_one_run
             )
@@ -403,3 +403,12 @@ class CampaignRun(JobRun):
         lost = runs.count("lost")
         besides = f", besides {counted(lost, 'lost run')}" if lost else ""
         return JobProgress("done", f"no violation in {answer.events} events{besides}")
+
+
+def _shift_seconds(job: Job, now_unix_s: float) -> float:
+    """For how many seconds a worker that starts now may fuzz in this night."""
+    assert job.night is not None
+    left_s = max(job.night.fuzz_until_unix_s - now_unix_s, 0.0)
+    usual_s = shift_length_s(now_unix_s - job.submitted_unix_s, job.night.workers)
+    # With a count of runs, each shift is one run, which ends when it has its events.
+    return left_s if job.night.most_campaigns else min(usual_s, left_s)

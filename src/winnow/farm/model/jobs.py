@@ -117,6 +117,7 @@ class NightTerms(Struct, frozen=True):
     ] = {}
     # The `Bug.parts` of those whose replays were clean.
     absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
+    baseline: _Name = ""  # the ended night against which bugs are new, if the user has named one
 
     def with_replays_of(self, later: "NightTerms") -> "NightTerms":
         """Adds what a repeated request has found out. That takes back nothing that was shown."""
@@ -186,7 +187,9 @@ class Night(Struct, frozen=True, kw_only=True):
     faults: int = 0
     situations: int = 0
     failures: int = 0  # its failing traces
+    faulty_runs: int = 0  # in which the build did not start or finish; they are not among `runs`
     terms: NightTerms = NightTerms()
+    baseline_unix_s: float | None = None  # bugs that were listed later are new (nights/baseline.py)
     # The open bugs of its project that no replay had decided at its end, or its last request.
     undecided: tuple[str, ...] = ()
     awaits_sorting: bool = False  # a late failure is being searched, and it is then judged anew
@@ -398,7 +401,7 @@ class Job(Struct, frozen=True, kw_only=True):
             or self.guessed_by
         ):
             return self
-        what = f"its search was given up after {self.replays:,} replays"
+        what = f"its search was given up after {counted(self.replays, 'replay')}"
         why = f"its first diagnosis is like that of job {like}"
         reason = (
             f"{what if self.replays else 'it was never examined'}, because "
@@ -420,9 +423,10 @@ class Job(Struct, frozen=True, kw_only=True):
         if self.is_open:
             return replace(self, found_job=found.job)
         reason = Reason.UNCONFIRMED if found.freeze else Reason.VIOLATION
+        what = "was confirmed" if self.found_job else "came in"
         return replace(
             self,
-            reason=f"{found.invariant} was violated in a run whose worker came back after the end",
+            reason=f"{found.invariant} was violated in a run whose failure {what} after the end",
             trace=found.trace,
             invariant=found.invariant,
             found_job=found.job,
@@ -450,7 +454,7 @@ class Job(Struct, frozen=True, kw_only=True):
         if self.set_aside:
             return f"it has been set aside: {self.set_aside}"
         if self.needs_no_search:
-            return "it waits for a worker"
+            return "it waits for a worker, or for the results of failures that look like it"
         return "it waits for a place among the active jobs"
 
     def describe_lead(self) -> str:

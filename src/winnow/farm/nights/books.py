@@ -56,6 +56,7 @@ class Draft:
         self.shifts_booked = job.night.shifts_booked
         self.has_news = False
         self.saved_unix_s = 0.0
+        self.failures_in_hand, self.arrival_unix_s = 0, 0.0  # and when the latest was seen to come
         self.campaigns = 0  # how many have been started
         self.reports: list[str] = []  # the blobs of shifts' counts, to be deleted once it is saved
         self._night_id = job.job

@@ -32,7 +32,10 @@ def findings_of(report: NightReport) -> list[str]:
     """Says what the night holds against its build that is no bug with a violation."""
     runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
     example = report.outcomes.examples.get(Reason.BUILD_AT_FAULT, "")
-    traces = [f"`winnow fetch {it}` gives the trace of such a run." for it in report.faults[:1]]
+    traces = [
+        f"`winnow fetch {it} -o run.trace` gives the trace of such a run."
+        for it in report.faults[:1]
+    ]
     finding = f"The build was at fault in {counted(runs, 'run')}, such as: {example}"
     return [finding, *traces] if runs else []
 
@@ -53,6 +56,8 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
         complaints.append(
             f"A run could not be finished while its worker was cut off: {job.unheard_run}"
         )
+    if report.missing_failures:
+        complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
     if job.state != "done" or job.night is None:
         return [f"The night is {job.state}: {job.reason}", *complaints]
     complaints += _about_the_amount(report, job.night)
@@ -63,8 +68,6 @@ def complaints_about(report: NightReport, asked: Collection[str] = ()) -> list[s
         idle = coverage.idle_invariants
         complaints += [f'The invariant "{name}" had nothing to judge in any run.' for name in idle]
     complaints += [f"An input was never tried, since {why}." for why in coverage.untried]
-    if report.missing_failures:
-        complaints.append(f"The farm lacks {counted(report.missing_failures, 'failing trace')}.")
     failed = (f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks)
     return [*complaints, *failed]
 

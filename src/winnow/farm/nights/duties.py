@@ -3,18 +3,16 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from winnow.farm.model.jobs import Job
+from winnow.farm.nights.confirmations import Confirmations
 from winnow.farm.nights.homes import NightHomes
+from winnow.farm.nights.host import NightHost
 from winnow.farm.nights.lease import NightLease
 from winnow.farm.nights.pack_sorting import PackSorting
 from winnow.farm.packs.counts import read_counts
 from winnow.farm.scheduling.admission import home_of
 from winnow.farm.storage.access.interface import ConflictError
-
-if TYPE_CHECKING:
-    from winnow.farm.coordinator.node import Coordinator
 
 # A coordinator that has just started must look at every ended night, and each look may wait for a
 # timeout. After this long, the rest wait until the open nights have had another look.
@@ -22,10 +20,11 @@ TIME_FOR_ENDED_NIGHTS_S = 1.0
 
 
 class NightDuties:
-    def __init__(self, farm: "Coordinator", act: Callable[[], None]) -> None:
+    def __init__(self, farm: NightHost, act: Callable[[], None]) -> None:
         self.homes = NightHomes(farm.session, _now_s)
         self._farm = farm
         self._act = act
+        self._confirmations = Confirmations(farm.catalog)
         self._leases: dict[str, NightLease] = {}
         self._sortings: dict[str, PackSorting] = {}  # of the nights that we look after
         self._ended: deque[str] = deque()  # the nights that have yet to get their turn
@@ -60,6 +59,8 @@ class NightDuties:
         until_s = _now_s() + TIME_FOR_ENDED_NIGHTS_S
         while self._ended and _now_s() < until_s:
             await self._tend_if_ours(self._ended.popleft(), due)
+        if self._confirmations.due and self._farm.is_current:
+            await self._farm.spawn(self._confirmations.settle())
 
     async def _tend_if_ours(self, night_id: str, due: dict[str, bool]) -> None:
         farm = self._farm

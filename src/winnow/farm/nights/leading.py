@@ -21,6 +21,7 @@ from collections.abc import Collection, Container, Iterable
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from itertools import count, filterfalse
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -45,6 +46,7 @@ from winnow.farm.model.jobs import (
     night_id_for,
 )
 from winnow.farm.model.teams import USUAL_COMMISSION, Commission
+from winnow.farm.nights.baseline import baseline_for
 from winnow.farm.nights.books import Draft, book_of, name_of_book
 from winnow.farm.nights.report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
@@ -78,22 +80,13 @@ LAST_CALL_S = 15.0
 # So much more, while there are workers and they have yet to make a lost run again, or to sort a
 # failure that may be of a muted bug.
 MAKE_UP_S = 120.0
+# A night that lacks failing traces goes on waiting until none has come for this long.
+ARRIVALS_STOP_S = 45.0
 # A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
 # later, and takes one night a second, since after its start it has to look at them all.
 MAKE_SURE_AFTER_S = 60.0
 ARCHIVE_AFTER_S = 3600.0  # its spot checks, from its end
 LOGS_IN_MEMORY = 16  # besides those of open nights
-
-
-def shift_seconds(job: Job, now_unix_s: float) -> float:
-    """How many seconds a worker that starts now may fuzz for, as part of the overnight
-    job `job`.
-    """
-    assert job.night is not None
-    left_s = max(job.night.fuzz_until_unix_s - now_unix_s, 0.0)
-    usual_s = shift_length_s(now_unix_s - job.submitted_unix_s, job.night.workers)
-    # With a count of runs, each shift is one run, which ends when it has its events.
-    return left_s if job.night.most_campaigns else min(usual_s, left_s)
 
 
 class Nights:
@@ -281,7 +274,8 @@ class Nights:
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
-        job = self._with_terms(job, wanted.terms)
+        baseline_unix_s = baseline_for(job, [*self._catalog.nights()], wanted.terms.baseline)
+        job = self._with_terms(job.with_night(baseline_unix_s=baseline_unix_s), wanted.terms)
         async with claiming or nullcontext():
             return _if_it_is(wanted, plans, await self._catalog.create(job))
 
@@ -355,7 +349,8 @@ class Nights:
         )
         report = await (self._report(job, book) if book else self.report(job))
         runs = report.clean_runs + report.outcomes.runs.get(Reason.VIOLATION, 0)
-        job = job.with_night(runs=max(night.runs, runs))
+        faulty_runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
+        job = job.with_night(runs=max(night.runs, runs), faulty_runs=faulty_runs)
         fails_again = report.verdict and report.verdict.name == "failed"
         return replace(job, verdict=report.verdict if fails_again else standing or report.verdict)
 
@@ -420,6 +415,7 @@ class Nights:
         owes_sorting = now_unix_s > night.until_unix_s and self._may_be_sorting_muted(job)
         extra_s = MAKE_UP_S if (owes_runs or owes_sorting) and workers else 0
         is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S + extra_s
+        is_overdue &= not self._are_failures_arriving(job, draft, now_unix_s)
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         try:
             log = self.log_of(night_id)
@@ -512,6 +508,13 @@ class Nights:
         reported = account_of_leases(job.night).outcomes.runs.get(Reason.VIOLATION, 0)
         counted = max(book.total.knowledge.failures, reported)
         return bool(job.night.unsaved) or counted > self._catalog.count_failures_in(job)
+
+    def _are_failures_arriving(self, job: Job, draft: Draft, now_unix_s: float) -> bool:
+        """Whether the night lacks failing traces, and its workers are still handing those in."""
+        if (in_hand := self._catalog.count_failures_in(job)) > draft.failures_in_hand:
+            draft.failures_in_hand, draft.arrival_unix_s = in_hand, now_unix_s
+        is_recent = now_unix_s - draft.arrival_unix_s < ARRIVALS_STOP_S
+        return is_recent and self._lacks_failures(job, draft.book)
 
     def _may_be_sorting_muted(self, job: Job) -> bool:
         groups = {each.group for each in self._open_in(job.job, "minimize")}
@@ -616,7 +619,8 @@ def _if_it_is(wanted: NightRequest, plans: dict[str, str], job: Job) -> Job:
     night, asked = job.night, (plans, wanted.seed, wanted.events, wanted.count)
     if night is None or (night.plans, night.seed, night.events, night.most_campaigns) != asked:
         raise KeyInUseError(job)
-    if (night.terms.fail_on, night.terms.asked) != (wanted.terms.fail_on, wanted.terms.asked):
+    terms = attrgetter("fail_on", "asked", "baseline")
+    if terms(night.terms) != terms(wanted.terms):
         raise KeyInUseError(job)
     return job
 
@@ -636,7 +640,7 @@ def _may_fuzz(night: Night, book: Book, now_unix_s: float) -> bool:
 def _ending(book: Book, unsettled: int) -> tuple[State, str]:
     """The state in which an overnight fuzzing job ends, and the reason to show with it."""
     if not book.total.runs:
-        return "failed", f"no run came to a verdict: {book.why_failed}"
+        return "failed", f"no run got as far as a check of the invariants: {book.why_failed}"
     return "done", f"{unsettled:,} of its failures are still being settled" if unsettled else ""
 
 

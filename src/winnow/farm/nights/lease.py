@@ -13,21 +13,18 @@ import math
 import uuid
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
-from winnow.farm.coordinator.tenure import insist
 from winnow.farm.model.jobs import Job, LeaseAccount, LostRun, Night, Span
+from winnow.farm.nights.host import NightHost
 from winnow.farm.nights.run import NightRun
+from winnow.farm.records.insisting import insist
 from winnow.farm.records.night_accounts import COORDINATOR_LOST, cut_off, summed, without
 from winnow.farm.records.night_log import EndedShift, Worked
 from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.scheduling.admission import home_of
-
-if TYPE_CHECKING:
-    from winnow.farm.coordinator.node import Coordinator
 
 LOOK_EVERY_S = 0.5
 # Ended shifts are reported after the first of these times, and clean runs after the second.
@@ -39,7 +36,7 @@ _UNHEARD_FOR_S = 10.0  # a worker fuzzes on for nearly so long once its coordina
 
 
 class NightLease:
-    def __init__(self, farm: "Coordinator", night: Job, act: Callable[[], None]) -> None:
+    def __init__(self, farm: NightHost, night: Job, act: Callable[[], None]) -> None:
         """`act` sends the dispatcher's new orders to the workers."""
         assert night.night is not None
         self._farm = farm

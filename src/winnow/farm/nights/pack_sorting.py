@@ -14,7 +14,6 @@ import logging
 import math
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
@@ -23,15 +22,13 @@ from winnow.diagnosis.record import digest
 from winnow.farm.intake.packs import OTHERS, packed_id
 from winnow.farm.job_runs.pack_run import PackRun
 from winnow.farm.model.jobs import Job
+from winnow.farm.nights.host import NightHost
 from winnow.farm.packs.counts import ClassCount, PackCounts, encode_counts, save_counts
 from winnow.farm.packs.file import Looks, fetch_head, traces_in
 from winnow.farm.records.night_log import PackSaved
 from winnow.farm.scheduling.admission import of_team, room_for_samples
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.errors import BadInputError
-
-if TYPE_CHECKING:
-    from winnow.farm.coordinator.node import Coordinator
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +45,7 @@ _BYTES_OF_A_COUNT = 300
 
 
 class PackSorting:
-    def __init__(self, farm: "Coordinator", night: Job, counts: PackCounts, version: int) -> None:
+    def __init__(self, farm: NightHost, night: Job, counts: PackCounts, version: int) -> None:
         """Carries on from the counts that their log has at that version."""
         self._farm = farm
         self._night = night

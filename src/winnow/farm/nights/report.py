@@ -2,16 +2,19 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import difference
 from winnow.farm.bugs.records import Bug
 from winnow.farm.bugs.service import Triage
 from winnow.farm.bugs.sorting import Sorter
 from winnow.farm.intake.shapes import NightReport
 from winnow.farm.model.blame import weighed
 from winnow.farm.model.jobs import Job, LeaseAccount, Span
+from winnow.farm.nights.baseline import as_news_to
 from winnow.farm.nights.verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_accounts import (
@@ -42,7 +45,7 @@ def report_on(
     for failure, count in found.items():
         if bug_id := sorter.bug_of(failure):
             times[bug_id] += count
-    known = _as_news_to(job, sorter.bugs(job.submitted_unix_s), catalog)
+    known = [as_news_to(job, bug) for bug in sorter.bugs(job.submitted_unix_s)]
     runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
     account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
     outcomes = _outcomes_of(account, coverage, tally)
@@ -85,19 +88,48 @@ def report_on(
     if job.verdict:
         return replace(report, verdict=job.verdict)
     # `--fail-on new` overlooks all of an entry that was never fixed, whether or not it is muted.
-    counted = (bug for bug, _ in report.bugs if report.terms.fail_on == "any" or bug.fixed_build)
-    unmeant = {bug.bug: jobs[0] for bug in counted if (jobs := sorter.beyond_mute(bug))}
+    counted = [bug for bug, _ in report.bugs if report.terms.fail_on == "any" or bug.fixed_build]
     by_looks = sorter.taken_only_for({bug.bug for bug, _ in report.bugs if bug.muted}, found)
+    unmuted = [*_beyond_mutes(counted, by_looks, sorter, catalog)]
     # An unsorted entry counts unless only muted bugs explain each of its failures of this night.
     unexcused = {sorter.bug_of(each) for each in found.keys() - by_looks}
     bugs = [
         (bug, runs)
         for bug, runs in report.bugs
         if bug.state != "unsorted" or not runs or bug.bug in unexcused
+        if not sorter.is_muted_elsewhere(bug)
     ]
     muted_by_looks = sum(found[each] for each in by_looks)
-    verdict = judge_night(replace(report, bugs=bugs), known, unmeant, muted_by_looks)
+    verdict = judge_night(replace(report, bugs=bugs), known, unmuted, muted_by_looks)
     return replace(report, verdict=verdict)
+
+
+def _beyond_mutes(
+    bugs: Sequence[Bug], unsearched: Iterable[str], sorter: Sorter, catalog: Catalog
+) -> Iterator[str]:
+    """Says which failures of muted bugs differ from what a user has muted, in their inputs or, if
+    they have no result, in what their recordings show.
+    """
+    for bug in bugs:
+        for job in sorter.beyond_mute(bug)[:1]:
+            yield (
+                f"The result of job {job} has a trigger that bug {bug.bug} lacked when it was "
+                "muted, so it may be another bug. Split it off, or mute the bug again."
+            )
+    due, record_of = {bug.bug for bug in bugs}, cache(catalog.get)
+    for failure in filter(None, map(catalog.get, sorted(unsearched))):
+        results = [*filter(None, map(record_of, sorter.results_like(failure.job)))]
+        owners = due.intersection(sorter.bug_of(each.job) for each in results)
+        if owners and (guess := failure.first_guess):
+            differences = (difference(guess, it.diagnosis or guess) for it in results)
+            if all(told := [*differences]):
+                due -= owners
+                step = f"submit {failure.trace}" if failure.trace else f"duplicates {failure.job}"
+                yield (
+                    f"The failure of job {failure.job} was never minimized, and differs from every "
+                    f"result of the muted bug {min(owners)} that looks like it, so it may be "
+                    f"another bug. Minimize it (`winnow {step}`). Beside one result, {told[0]}."
+                )
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
@@ -116,33 +148,6 @@ def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
 
     undecided = filter(is_undecided, sorter.bugs(0.0))
     return tuple(sorted(it for bug in undecided for it in (bug.bug, *bug.merged)))
-
-
-def _as_news_to(night: Job, known: Sequence[Bug], catalog: Catalog) -> list[Bug]:
-    """Marks a bug as new if the night before could not yet tell that it was one: it had no result
-    then, or was still taken for part of another bug. Nor has a night told of any that was still
-    under way when this one began, as when a killed command is retried under another key.
-    """
-    began_unix_s = night.submitted_unix_s
-    nights = [it for it in catalog.nights() if it.project == night.project and it.job != night.job]
-    overlapping = (it for it in nights if it.is_open or (it.ended_unix_s or 0) > began_unix_s)
-    since_unix_s = min(it.submitted_unix_s for it in (night, *overlapping))
-    ends: list[float] = []  # back to the last night that ran its course, and so told of its bugs
-    told_unix_s = -math.inf
-    for other in nights:
-        if (end := other.ended_unix_s or math.inf) <= began_unix_s:
-            ends.append(end)
-            if other.state == "done":
-                told_unix_s = end
-                break
-
-    def is_unreported(bug: Bug) -> bool:
-        was_unsorted = any(bug.first_unix_s <= end < (bug.listed_unix_s or 0) for end in ends)
-        was_hidden = told_unix_s < (bug.split_unix_s or -math.inf)
-        is_untold = max(since_unix_s, told_unix_s) <= bug.first_unix_s
-        return bug.state == "ongoing" and (was_unsorted or was_hidden or is_untold)
-
-    return [replace(bug, state="new") if is_unreported(bug) else bug for bug in known]
 
 
 def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], sorter: Sorter) -> list[Bug]:

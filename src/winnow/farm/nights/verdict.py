@@ -6,7 +6,7 @@ gap in the night's evidence (night_complaints.py) counts as a run that could not
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from winnow.farm.bugs.records import Bug
 from winnow.farm.intake.shapes import NightReport
@@ -21,12 +21,12 @@ _MOST_COMPLAINTS = 30  # a verdict must fit in its job's record
 def judge_night(
     report: NightReport,
     known: Sequence[Bug] = (),
-    unmeant: Mapping[str, str] = {},
+    unmuted: Sequence[str] = (),
     muted_by_looks: int = 0,
 ) -> JobVerdict:
-    """The verdict on a night that has ended. `known` has every bug of the farm, and `unmeant` has
-    a job for each muted bug of the build that has a trigger which the mute does not cover. So many
-    of the night's failures are `muted_by_looks`, since they have no result of their own.
+    """The verdict on a night that has ended. `known` has every bug of the farm, and `unmuted` says
+    which failures of muted bugs may be of others. So many of the night's failures are
+    `muted_by_looks`, since they have no result of their own.
     """
     terms = report.terms
     only_news = terms.fail_on == "new"
@@ -38,11 +38,7 @@ def judge_night(
     doubts = {bug.bug: _doubt_about(bug) or _wait_for(bug, report, known) for bug in failing}
     alarms = tuple(bug for bug, doubt in doubts.items() if not doubt)
     complaints = [*complaints_about(report, terms.asked), *filter(None, doubts.values())]
-    complaints += [
-        f"The result of job {job} has a trigger that bug {bug} lacked when it was muted, so it may "
-        "be another bug. Split it off, or mute the bug again."
-        for bug, job in unmeant.items()
-    ]
+    complaints += unmuted
     undecided = report.job.night.undecided if report.job.night else ()
     untold = dict.fromkeys(undecided, "it was not replayed") | terms.untold
     present = {bug.bug for bug, _ in report.bugs}
@@ -71,7 +67,7 @@ def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
     """Whether a bug that tonight's build has keeps the night from passing.
 
     With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
-    state `new` must mean first seen since the night began.
+    state `new` must mean that the night's baseline lacks it.
     """
     if bug.muted or bug.state == "muted":
         return False
@@ -142,6 +138,9 @@ def _bugs_found(report: NightReport, alarms: Sequence[str], muted_by_looks: int)
     if muted_by_looks:
         alike = counted(muted_by_looks, "failure")
         news += f"; and up to {alike} muted by looks alone, with no result"
+    if report.missing_failures:
+        lacking = counted(report.missing_failures, "failing trace")
+        news += f"; and {lacking} that the farm has not got, which may be of other bugs"
     if faults := report.outcomes.runs.get(Reason.BUILD_AT_FAULT):
         news += f"; and {counted(faults, 'run')} in which the build did not start or finish"
     return f"{counted(states.total(), 'bug')}, of which {news}."

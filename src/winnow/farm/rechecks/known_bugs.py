@@ -4,7 +4,7 @@
     open or muted     still there                    it is noted as seen in this build
     open or muted     fixed                          it is marked as fixed by this build
     fixed             still there                    it has come back
-    fixed             fixed                          nothing: the build that fixed it stays the same
+    fixed             fixed                          it is closed, if only another build had passed
 
 Failures that have joined a fixed bug since its last check are replayed too, once. So are the
 unsorted duplicates whose replays that check owes (leftovers.py).
@@ -208,6 +208,8 @@ class KnownBugs:
         listed = self._client.bug(bug.bug) if is_still_fixed else BugDetail(bug, [])
         cleared = cleared_among(bug, failures := listed.possible_failures)
         cleared -= {each.failure.job for each in listed.unsorted if bug.owes_replays}
+        if may_record and not bug.is_closed:  # they have passed only on another build
+            cleared = set()
         if is_still_fixed and len(cleared) == len(failures):
             return Recheck(bug, "still-fixed", reason)
         # A late result may have brought along duplicates that were unsorted at that check.

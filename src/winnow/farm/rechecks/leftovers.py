@@ -6,8 +6,11 @@ the fixed build:
 
 - The minimized traces that still fail become a bug of their own, and later ones with the same
   inputs (the same *road*) join them.
-- So do the other failures whose original traces still fail. Either their searches had slipped to
-  the bug that is now fixed, or they were taken for its duplicates. Those are also minimized now.
+  But if the bug's mute or ticket was given to one of those, they keep the bug, and the roads that
+  pass become a bug of their own, which the next check closes.
+- The other failures whose original traces still fail become a bug too. Either their searches had
+  slipped to the bug that is now fixed, or they were taken for its duplicates. Those are also
+  minimized now.
 - The failures whose every replay another bug cuts short have not been tested. They become an open
   bug too. To keep the first one open for them would close no common bug until all were fixed.
 - Some cannot be replayed at all, since the retention has deleted them or they do not fit the build.
@@ -165,11 +168,37 @@ class _Sorting:
         self._unreplayable |= dict.fromkeys(unreplayable, 1)
         if jobs and not self._may_split:
             raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
+        if jobs and what == "road":
+            self._keep_the_noted_road(jobs, {*blobs}.difference(jobs, unjudged, unreplayable))
         for start in range(0, len(jobs), MAX_SPLIT_JOBS):
             self._split_off(jobs[start : start + MAX_SPLIT_JOBS], what)
         return jobs
 
+    def _keep_the_noted_road(self, failing: list[str], passing: set[str]) -> None:
+        """Raises NotFixedError if the result that the bug's notes were given to still fails."""
+        listed = self._client.bug(self._bug)
+        bug, road_of = listed.bug, {each.job: each.shape for each in listed.failures}
+        if not bug.noted_job or road_of[bug.noted_job] not in map(road_of.get, failing):
+            return
+        reason = f"the result that its notes were given to, of job {bug.noted_job}, still fails"
+        # Only a person may take back what a person has merged.
+        if not bug.merged:
+            made = self._split([bug.job, *sorted(passing)], with_roads=True)
+            reason += f". The roads that pass are now bug {made.bug}"
+        raise NotFixedError("still-there", reason, failing)
+
     def _split(self, jobs: list[str], *, with_roads: bool = False, is_news: bool = False) -> Bug:
+        """Makes a bug of these jobs. It is muted if the mute covered them, unless their original
+        traces have just shown that they are of another bug than their results.
+        """
+        before = self._client.bug(self._bug)
+        made = self._take_out(jobs, with_roads, is_news)
+        is_covered = before.bug.muted and {*jobs}.isdisjoint(before.beyond_mute)
+        if is_covered and (with_roads or not is_news):
+            self._client.edit(made.bug, BugEdit(muted=before.bug.muted))
+        return made
+
+    def _take_out(self, jobs: list[str], with_roads: bool, is_news: bool) -> Bug:
         """Makes a bug of these jobs, but for those that another check has just taken out."""
         try:
             return self._client.split(self._bug, jobs, with_roads=with_roads, is_news=is_news)
@@ -179,7 +208,7 @@ class _Sorting:
             left = sorted({*jobs} - {each.job for each in taken.failures})
             if staying.issuperset(jobs) or taken.bug.state == "unsorted" or len(left) == len(jobs):
                 raise
-        return self._split(left, with_roads=with_roads, is_news=is_news) if left else taken.bug
+        return self._take_out(left, with_roads, is_news) if left else taken.bug
 
     def _split_off(self, jobs: list[str], what: str) -> None:
         client, build = self._client, build_of(self._fixed)
@@ -297,11 +326,7 @@ class _Sorting:
         parts = (jobs[at : at + MAX_SPLIT_JOBS] for at in range(0, len(jobs), MAX_SPLIT_JOBS))
         with suppress(BadInputError):
             if self._may_split:
-                before, made = self._client.bug(self._bug), [*map(self._split, parts)]
-                muted = before.bug.muted if {*jobs}.isdisjoint(before.beyond_mute) else ""
-                for each in made if muted else ():  # nothing shows that they are of another bug
-                    self._client.edit(each.bug, BugEdit(muted=muted))
-                return " and ".join(each.bug for each in made)
+                return " and ".join(self._split(part).bug for part in parts)
         return ""
 
     def require_replays(self) -> None:

@@ -38,10 +38,11 @@ class RunTally(Struct, frozen=True):
     open: int = 0
     unjudged: int = 0  # failed or cancelled, so they say nothing about the controller
     setbacks: tuple[Setback, ...] = ()  # the commonest
+    faulty: int = 0  # the build did not start or finish in them, though their workers were healthy
 
     def warning(self) -> str:
         """A sentence that says why a lack of new bugs would prove little. Empty if all is well."""
-        ended = self.clean + self.failing + self.unjudged
+        ended = self.clean + self.failing + self.faulty + self.unjudged
         if self.unjudged:
             return f"{self.unjudged:,} of {ended:,} fuzzing runs came to no verdict."
         if not ended:
@@ -77,7 +78,9 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
                 runs = account.outcomes
                 others = runs.total - runs.count("clean") - runs.runs.get(Reason.VIOLATION, 0)
                 counts.update(clean=runs.count("clean"), open=account.shifts * run.is_open)
-                counts["unjudged"] += max(others, sum(account.setbacks.values()))
+                faulty = runs.runs.get(Reason.BUILD_AT_FAULT, 0)
+                counts["faulty"] += faulty
+                counts["unjudged"] += max(others - faulty, sum(account.setbacks.values()))
             setbacks += _setbacks_of(run)
             continue
         if run.part_of in timed:
@@ -87,7 +90,9 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
         elif failures or run.state == "done":
             counts["failing" if failures or run.invariant else "clean"] += 1
             continue
-        if run.is_open:
+        if run.verdict and run.verdict.name == "failed" and run.part_of not in timed:
+            counts["faulty"] += 1
+        elif run.is_open:
             counts["open"] += 1
         elif run.state != "done" and run.reason != NIGHT_IS_OVER:
             counts["unjudged"] += run.part_of not in timed or not run.unjudged_runs
@@ -101,7 +106,12 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
         setbacks.append(Setback(1 + len(others_alike), first.target, reason, first.job))
     commonest = tuple(sorted(setbacks, key=lambda each: -each.runs)[:MOST_REASONS])
     return RunTally(
-        counts["clean"], counts["failing"], counts["open"], counts["unjudged"], commonest
+        counts["clean"],
+        counts["failing"],
+        counts["open"],
+        counts["unjudged"],
+        commonest,
+        counts["faulty"],
     )
 
 

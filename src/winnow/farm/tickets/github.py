@@ -35,12 +35,9 @@ class RateLimitError(GitHubError):
     """The rate limit is used up. No further call is made, since GitHub may ban whoever goes on."""
 
 
-class EditedError(GitHubError):
-    """An issue is no longer as it was read, so a write would undo a person's change."""
-
-
 class GitHubUser(Struct, frozen=True):
     login: str
+    type: str = "User"
 
 
 class Issue(Struct, frozen=True):
@@ -54,12 +51,23 @@ class Issue(Struct, frozen=True):
     state_reason: str | None = None
     closed_at: datetime | None = None
     assignees: tuple[GitHubUser, ...] = ()
+    user: GitHubUser | None = None  # its author
+    updated_at: datetime | None = None
+    comments: int | None = None
     pull_request: object = None  # GitHub lists those among the issues
 
 
 class Comment(Struct, frozen=True):
     body: str = ""
     created_at: datetime | None = None
+    user: GitHubUser | None = None
+    author_association: str = "NONE"
+
+    def is_by_the_team_of(self, issue: Issue) -> bool:
+        """Anyone may comment in a public repository, and could copy Winnow's markers."""
+        is_a_bot = self.user is not None and self.user.type == "Bot"
+        is_a_member = self.author_association in ("OWNER", "MEMBER", "COLLABORATOR")
+        return is_a_member or is_a_bot or self.user == issue.user
 
 
 class GitHub:
@@ -78,12 +86,6 @@ class GitHub:
             "X-GitHub-Api-Version": "2022-11-28",
         }
         self._http = httpx.Client(headers=headers, timeout=_TIMEOUT_S)
-        self._answered_unix_s = time.time()
-
-    @property
-    def landed_by_unix_s(self) -> int:
-        """When a call that is made just after the latest will have landed, by GitHub's clock."""
-        return round(self._answered_unix_s + _TIMEOUT_S)
 
     def labelled_issues(self) -> list[Issue]:
         """Lists the open and the closed issues that have Winnow's label, oldest first."""
@@ -93,6 +95,8 @@ class GitHub:
         return self._issues(f"since={datetime.fromtimestamp(unix_s, UTC):%Y-%m-%dT%H:%M:%SZ}")
 
     def comments(self, issue: Issue) -> list[Comment]:
+        if issue.comments == 0:
+            return []
         return [*self._list(f"/{issue.number}/comments?per_page=100", list[Comment])]
 
     def issue(self, number: int) -> Issue:
@@ -103,20 +107,12 @@ class GitHub:
         return _read(self._call("POST", self._issues_url, fields), Issue)
 
     def update(self, issue: Issue, **fields: object) -> Issue:
-        """Returns the issue as it then is, since GitHub may drop assignees in silence.
+        """Returns the issue as it then is, since GitHub may drop assignees in silence."""
+        return _read(self._call("PATCH", f"{self._issues_url}/{issue.number}", fields), Issue)
 
-        Raises EditedError, and writes nothing, if a person changes the issue during a pause.
-        """
-
-        def require_unchanged() -> None:
-            if self.issue(issue.number) != issue:
-                raise EditedError(f"issue #{issue.number} was edited while the rate limit held")
-
-        reply = self._call("PATCH", f"{self._issues_url}/{issue.number}", fields, require_unchanged)
-        return _read(reply, Issue)
-
-    def comment(self, issue: Issue, body: str) -> None:
-        self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
+    def comment(self, issue: Issue, body: str) -> Comment:
+        url = f"{self._issues_url}/{issue.number}/comments"
+        return _read(self._call("POST", url, {"body": body}), Comment)
 
     def _issues(self, wanted: str) -> list[Issue]:
         found = self._list(f"?{wanted}&state=all&direction=asc&per_page=100", list[Issue])
@@ -130,24 +126,17 @@ class GitHub:
             yield from _read(reply, page)
             url = reply.links.get("next", {}).get("url")
 
-    def _call(
-        self,
-        method: str,
-        url: str,
-        fields: object = None,
-        after_pause: Callable[[], None] = lambda: None,
-    ) -> httpx.Response:
+    def _call(self, method: str, url: str, fields: object = None) -> httpx.Response:
         """Repeats a call only if the rate limit refused it, since any other may have landed."""
         for refusals in range(_TRIES):
-            while self._wait_for_the_rate_limit():
-                after_pause()
+            self._wait_for_the_rate_limit()
             try:
                 reply = self._http.request(method, url, json=fields)
             except (httpx.HTTPError, httpx.InvalidURL) as error:
                 if method != "GET":  # it may have landed
                     self._sleep(_PAUSE_AFTER_A_WRITE_S)
                 raise GitHubError(f"{method} {url} got no answer: {error}") from error
-            self._due_pause_s, self._answered_unix_s = _pause_asked_for(reply), _sent_unix_s(reply)
+            self._due_pause_s = _pause_asked_for(reply)
             if not _is_refused_by_the_rate_limit(reply):
                 break
             if self._due_pause_s is None:
@@ -156,17 +145,16 @@ class GitHub:
             self._due_pause_s = max(self._due_pause_s or 0, 2 * _LONGEST_PAUSE_S)
             self._wait_for_the_rate_limit()
         if method != "GET":
-            # To pause before a write would give people time to edit what has just been read.
             self._sleep(_PAUSE_AFTER_A_WRITE_S)
         if reply.is_success:
             return reply
         kind = MissingError if reply.status_code in (301, 404, 410) else GitHubError
         raise kind(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")
 
-    def _wait_for_the_rate_limit(self) -> bool:
-        """Returns whether it had to wait. Raises RateLimitError if that would take too long."""
+    def _wait_for_the_rate_limit(self) -> None:
+        """Raises RateLimitError if that would take too long."""
         if self._due_pause_s is None:
-            return False
+            return
         if self._due_pause_s > _LONGEST_PAUSE_S:
             raise RateLimitError(
                 "GitHub's rate limit is used up "
@@ -174,7 +162,6 @@ class GitHub:
             )
         self._sleep(self._due_pause_s)
         self._due_pause_s = None
-        return True
 
 
 def _read(reply: httpx.Response, shape: type[Shape]) -> Shape:

@@ -1,62 +1,37 @@
 """Brings a bug's GitHub issue into line with what the farm knows of the bug.
 
-Winnow writes one section of an issue's text, between two hidden markers, and leaves the rest to
-people. The first marker names the bug. So if a command is killed after it has filed an issue, and
-before the farm has noted the link, the next command finds that issue and does not file another.
+Winnow writes an issue's text once, and afterwards only comments. The text begins with a hidden
+marker that names the bug. So if a command is killed after it has filed an issue, and before the
+farm has noted the link, the next command finds that issue and does not file another.
 
-Winnow closes an issue when a check has found the bug fixed, and reopens it when the bug is seen
-again, with a comment that names the build. It never makes the same turn twice in a row. So a person
-who overrules it has the last word, until there is other news. It notes its latest turn in another
-hidden marker, by the very call that makes the turn, since the comment may fail to follow.
+Winnow closes an issue when the current build has passed, and reopens it when the bug is seen again,
+each time with a comment that names the build. It never makes the same turn twice in a row. So a
+person who overrules it has the last word, until there is other news.
 """
 
 import re
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import lru_cache
-from math import inf
-from typing import NamedTuple
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 from winnow.farm.bugs.records import Bug, BugEdit
-from winnow.farm.tickets.github import LABEL, EditedError, GitHub, GitHubError, Issue, MissingError
+from winnow.farm.tickets.github import LABEL, GitHub, GitHubError, Issue, MissingError
+from winnow.farm.tickets.thread import IssueTurn, Thread
 from winnow.trace.words import counted
 
-# The first marker also holds the owner on whom the farm and GitHub last agreed. That is how Winnow
-# can tell on which of the two a person has changed the owner since.
-# A section holds no other first marker. What follows one whose end was deleted may be a person's.
-_SECTION = re.compile(
-    r"<!-- winnow bug=(\S+) owner=(\S*) -->(?:(?!<!-- winnow bug=).)*?<!-- /winnow -->", re.DOTALL
-)
-_LAST_TURN = re.compile(r"\s*(<!-- winnow turn=\S* fixed=\S* -->)(?:<!-- by=(\d+) -->)?")
-# An assignment that Winnow has asked for and not yet seen, with the assignees from before it.
-_ASKED = re.compile(r"\s*<!-- winnow asked=(\S*) had=(\S*) -->")
 # GitHub takes a title of 256 characters, and a text of 65,536.
 _LONGEST_TITLE = 200
 _LONGEST_STORY = 30_000
 _CLOCKS_DIFFER_BY_S = 3600  # the farm's and GitHub's, at most
 
-
-class _Turn(NamedTuple):
-    """A change of an issue's state, with GitHub's reason and the comment that explains it."""
-
-    state: str
-    reason: str
-    comment: str
-    fixed_unix_s: float | None = None  # which fix it follows, since the same words may come again
-    undoes_a_closing: bool = False  # of Winnow's own, and brings no news of the bug
-
-    @property
-    def marker(self) -> str:
-        return f"<!-- winnow turn={quote(self.comment)} fixed={self.fixed_unix_s} -->"
-
-
 _SAME_BUG = "This is the same bug as"
 _FIXED_IN = "Winnow finds this fixed in"
+_UNMERGED = "The merge was undone, so this is a bug of its own again."
+_UNCOVERED = "Since a merge or a split, the check of its fix no longer covers all of this bug."
 
 
 class TicketKeeper:
-    """Files, updates, closes and reopens the issues of one repository."""
+    """Files, comments on, closes and reopens the issues of one repository."""
 
     def __init__(
         self,
@@ -71,7 +46,7 @@ class TicketKeeper:
         """
         self._github, self._farm_url = github, farm_url
         self._story_of, self._edit_bug = lru_cache(maxsize=1)(story_of), edit_bug
-        self._filed = [(_filed_for(issue), issue) for issue in github.labelled_issues()]
+        self._filed = [(Thread(issue).filed_for, issue) for issue in github.labelled_issues()]
 
     def keep(self, bug: Bug, may_file: bool) -> tuple[Bug, list[str]]:
         """Brings one bug's GitHub issue up to date, and files one if it has none and `may_file` is
@@ -79,52 +54,55 @@ class TicketKeeper:
 
         Returns the bug as it now is on the farm, and a few words for each thing that was done.
         """
-        listed = [issue for filed_for, issue in self._filed if filed_for in (bug.bug, *bug.merged)]
-        if len(listed) == 1 and self._is_up_to_date(bug, listed[0]):
+        own = bug.bug, *bug.merged
+        listed = [issue for filed_for, issue in self._filed if filed_for in own]
+        if bug.is_closed and not bug.merged_tickets and _is_settled(bug, listed):
             return bug, []
-        # People go on writing while the command runs, so each issue is read just before its change.
-        issues = [self._github.issue(each.number) for each in listed]
+        # People go on working while the command runs, so each issue is read just before its change.
+        threads = [self._read(each.number) for each in listed]
         for ticket in bug.merged_tickets:  # an issue that a person wrote has no label
-            linked = self._linked_issue(bug, ticket, issues)
-            if linked and linked not in issues and _filed_for(linked) in bug.merged:
-                issues.append(linked)
-        issue, done = self._linked_issue(bug, bug.ticket, issues), list[str]()
-        if issue and _filed_for(issue) not in (None, bug.bug, *bug.merged):
+            linked = self._linked_issue(bug, ticket, threads)
+            if linked and linked not in threads and linked.filed_for in bug.merged:
+                threads.append(linked)
+        thread, done = self._linked_issue(bug, bug.ticket, threads), list[str]()
+        if thread and thread.filed_for not in (None, *own):
             return bug, done  # the issue was filed for another bug, and follows only that one
-        if issue is None:
+        if thread is None:
             if bug.ticket:  # which is in some other tracker
-                duplicates = (each for each in issues if _filed_for(each) in bug.merged)
+                duplicates = (each for each in threads if each.filed_for in bug.merged)
                 return bug, self._close_as_duplicates(duplicates, bug.ticket)
-            if not (issues or may_file):
+            if not (threads or may_file):
                 return bug, done
-            done.append("linked" if issues else "filed")
-            issue = issues[0] if issues else self._file(bug)
-            bug = self._edit_bug(bug, BugEdit(ticket=issue.html_url))
-        others = (each for each in issues if each.number != issue.number)
-        done += self._close_as_duplicates(others, f"#{issue.number}")
-        turn = _turn_for(bug, issue)
-        if turn and self._turn(issue, turn):
+            done.append("linked" if threads else "filed")
+            thread = threads[0] if threads else Thread(self._file(bug))
+            bug = self._edit_bug(bug, BugEdit(ticket=thread.issue.html_url))
+        others = (each for each in threads if each is not thread)
+        done += self._close_as_duplicates(others, f"#{thread.issue.number}")
+        turn = _turn_for(bug, thread)
+        if turn and self._turn(thread, turn):
             done.append("closed" if turn.state == "closed" else "reopened")
-        return self._update(bug, issue, done), done
+        if news := self._news_for(bug, thread):
+            self._say(thread, news)
+            done += [] if done else ["updated"]
+        if not _is_assigned_to(thread.issue, bug.owner):
+            bug = self._agree_on_the_owner(bug, thread)
+            done.append(f"assigned to {bug.owner or 'nobody'}")
+        self._note_the_owner(bug, thread)
+        return bug, done
 
-    def _is_up_to_date(self, bug: Bug, issue: Issue) -> bool:
-        """Whether the bug's only issue needs no change. Most need none, and then cost no call."""
-        section = _SECTION.search(issue.body or "")
-        if not section or bug.ticket != issue.html_url or bug.merged_tickets:
-            return False
-        if _notes_an_outdated_closing(bug, issue):
-            return False
-        turn = _turn_for(bug, issue)
-        if (turn and turn.state != issue.state) or not _is_assigned_to(issue, bug.owner):
-            return False
-        ours = self._section_for(bug, self._story_of(bug), section[1], bug.owner)
-        return section[0].splitlines() == ours.splitlines()
+    def _read(self, number: int) -> Thread:
+        issue = self._github.issue(number)
+        return Thread(issue, self._github.comments(issue))
 
-    def _close_as_duplicates(self, issues: Iterable[Issue], of: str) -> list[str]:
-        turn = _Turn("closed", "not_planned", f"{_SAME_BUG} {of}.")
-        return [f"closed #{it.number} as its duplicate" for it in issues if self._turn(it, turn)]
+    def _say(self, thread: Thread, text: str) -> None:
+        thread.add(self._github.comment(thread.issue, text))
 
-    def _linked_issue(self, bug: Bug, ticket: str, issues: list[Issue]) -> Issue | None:
+    def _close_as_duplicates(self, threads: Iterable[Thread], of: str) -> list[str]:
+        turn = IssueTurn("closed", "not_planned", f"{_SAME_BUG} {of}.")
+        closed = [it for it in threads if it.issue.state == "open" and self._turn(it, turn)]
+        return [f"closed #{each.issue.number} as its duplicate" for each in closed]
+
+    def _linked_issue(self, bug: Bug, ticket: str, threads: list[Thread]) -> Thread | None:
         """Finds the issue that a ticket of the bug names, which a person may have filed by hand.
 
         A repository that is renamed or moved keeps its issues and their numbers. So a ticket under
@@ -136,16 +114,16 @@ class TicketKeeper:
         if link is None:
             return None
         is_of_this_name = link[1].casefold() == self._github.repository.casefold()
-        known = (each for each in issues if each.number == int(link[2]))
+        known = (each for each in threads if each.issue.number == int(link[2]))
         try:
-            issue = next(known, None) or self._github.issue(int(link[2]))
+            thread = next(known, None) or self._read(int(link[2]))
         except MissingError:
             if is_of_this_name and ticket == bug.ticket:
                 raise
             return None
-        if not (is_of_this_name or _filed_for(issue) in (bug.bug, *bug.merged)):
+        if not (is_of_this_name or thread.filed_for in (bug.bug, *bug.merged)):
             return None
-        return issue if _host_of(issue.html_url) == _host_of(ticket) else None
+        return thread if _host_of(thread.issue.html_url) == _host_of(ticket) else None
 
     def _file(self, bug: Bug) -> Issue:
         """Creates a GitHub issue for the bug.
@@ -155,137 +133,102 @@ class TicketKeeper:
         from a stranger's copy, so a person must say whether it is the bug's own.
         """
         for each in self._github.issues_changed_since(bug.first_unix_s - _CLOCKS_DIFFER_BY_S):
-            filed = _SECTION.match(each.body or "")
-            if filed and filed[1] == bug.bug and f"/bugs/{bug.bug})" in filed[0]:
+            text = each.body or ""
+            if text.startswith(f"<!-- winnow bug={bug.bug} ") and f"/bugs/{bug.bug})" in text:
                 raise GitHubError(
                     f"issue #{each.number} seems to be this bug's, but lacks the label {LABEL!r} "
                     "(label it, or else delete its text; the token needs push access)"
                 )
-        section = self._section_for(bug, self._story_of(bug), bug.bug, owner="")
-        return self._github.create(_title_of(bug), section)
+        title = (bug.title or f"{bug.target}: {bug.name}")[:_LONGEST_TITLE]
+        return self._github.create(title, self._description_of(bug))
 
-    def _turn(self, issue: Issue, turn: _Turn) -> bool:
-        """Closes or reopens the issue with a comment, and returns whether it did.
+    def _turn(self, thread: Thread, turn: IssueTurn) -> bool:
+        """Announces the turn in a comment, and returns whether it changed the issue's state.
 
-        It does not if that was Winnow's latest turn, so a person who undid it has the last word.
+        It does neither if that was Winnow's latest turn, so a person who undid it has the last
+        word. The comment goes first, since a turn with no marker would pass for a person's.
         """
-        if issue.state == turn.state or turn.marker == _last_turn_of(issue):
+        is_due = thread.issue.state != turn.state
+        if thread.has_announced(turn) and not (is_due and thread.is_as_before_its_last_turn):
             return False
-        if (fresh := self._github.issue(issue.number)) != issue:
-            return self._turn(fresh, turn)
-        if turn.undoes_a_closing and self._was_closed_again(issue):
+        if turn.undoes_a_closing and thread.was_closed_by_a_person:
             return False
-        body = f"{_LAST_TURN.sub('', issue.body or '')}\n\n{turn.marker}"
-        body += f"<!-- by={self._github.landed_by_unix_s} -->"
+        self._say(thread, turn.comment_on(thread.issue))
+        if is_due:
+            self._github.update(thread.issue, state=turn.state, state_reason=turn.reason)
+        return is_due
+
+    def _news_for(self, bug: Bug, thread: Thread) -> str:
+        """A comment with what the issue does not yet say of the bug, if there is anything."""
+        if thread.filed_for is None:
+            return self._description_of(bug)
+        news = []
+        if not thread.has_said(story := _as_code(self._story_of(bug))):
+            news += ["This is now the bug's smallest result:", story]
+        if bug.brought_in and not thread.has_said(origin := _as_code(_origin_of(bug))):
+            news += ["Winnow has bisected this bug.", origin]
+        if bug.title and not thread.has_said(_title_marker(bug)):
+            news += [
+                "On the farm, this bug is now called:",
+                _as_code(bug.title),
+                _title_marker(bug),
+            ]
+        return "\n\n".join(news)
+
+    def _agree_on_the_owner(self, bug: Bug, thread: Thread) -> Bug:
+        """Copies the bug's owner or the issue's assignee to the other, whichever has changed."""
+        issue, owner = thread.issue, bug.owner
+        if owner == thread.agreed_owner:
+            assignee = next((each.login for each in issue.assignees), "")
+            return self._edit_bug(bug, BugEdit(owner=assignee))
         try:
-            self._github.update(issue, state=turn.state, state_reason=turn.reason, body=body)
-        except EditedError:
-            return self._turn(self._github.issue(issue.number), turn)
-        self._github.comment(issue, turn.comment)
-        return True
-
-    def _was_closed_again(self, issue: Issue) -> bool:
-        """Whether a person has closed the issue since Winnow's latest turn. That was over by the
-        time in its marker, and by that of its comment, if one followed.
-        """
-        over_unix_s = [
-            each.created_at.timestamp()
-            for each in self._github.comments(issue)
-            if each.created_at and f"turn={quote(each.body)} " in _last_turn_of(issue)
-        ]
-        if (noted := _LAST_TURN.search(issue.body or "")) and noted[2]:
-            over_unix_s = [min(max(over_unix_s, default=inf), int(noted[2]))]
-        return bool(issue.closed_at and max(over_unix_s, default=inf) < issue.closed_at.timestamp())
-
-    def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
-        """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
-        the same.
-
-        Whichever of those two a person has changed is copied to the other.
-        """
-        story = self._story_of(bug)  # which may take a while
-        issue = self._github.issue(issue.number)
-        body, fields = issue.body or "", dict[str, object]()
-        section = _SECTION.search(body)
-        agreed = unquote(section[2]) if section else ""
-        assignees = [each.login for each in issue.assignees]
-        if asked := _ASKED.search(body):
-            agreed = agreed if asked[2] == ",".join(assignees) else unquote(asked[1])
-            body = fields["body"] = _ASKED.sub("", body)
-        if not _is_assigned_to(issue, bug.owner):
-            if bug.owner != agreed:
-                with suppress(EditedError):
-                    self._assign(issue, bug.owner)
-                    done.append(f"assigned to {bug.owner or 'nobody'}")
-                return self._update(bug, issue, done)
-            bug = self._edit_bug(bug, BugEdit(owner=assignees[0] if assignees else ""))
-            done.append(f"assigned to {bug.owner or 'nobody'}")
-        ours = self._section_for(bug, story, section[1] if section else bug.bug, bug.owner)
-        if _notes_an_outdated_closing(bug, issue):
-            body = fields["body"] = _LAST_TURN.sub("", body)
-        if not section:
-            fields["body"] = f"{body}\n\n{ours}"
-        elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
-            fields["body"] = body.replace(section[0], ours)
-        is_renamed = bug.title and not (section and _title_marker(bug) in section[0])
-        if is_renamed and issue.title != _title_of(bug):
-            fields["title"] = _title_of(bug)
-        if fields:
-            try:
-                self._github.update(issue, **fields)
-            except EditedError:
-                return self._update(bug, issue, done)
-            done += [] if done else ["updated"]
-        return bug
-
-    def _assign(self, issue: Issue, owner: str) -> None:
-        """Takes a call of its own, since the owner counts as agreed only once GitHub shows it."""
-        had = ",".join(each.login for each in issue.assignees)
-        body = (
-            f"{_ASKED.sub('', issue.body or '')}\n\n<!-- winnow asked={quote(owner)} had={had} -->"
-        )
-        assigned = self._github.update(issue, assignees=[owner] if owner else [], body=body)
-        if not _is_assigned_to(assigned, owner):
+            thread.issue = self._github.update(issue, assignees=[owner] if owner else [])
+        except GitHubError:
+            thread.issue = self._github.issue(issue.number)  # the call may have landed
+            self._note_the_owner(bug, thread)
+            raise
+        if not _is_assigned_to(thread.issue, owner):
             raise GitHubError(
                 f"GitHub did not assign issue #{issue.number} to {owner or 'nobody'} "
                 "(the token needs push access, and the owner access to the repository)"
             )
+        return bug
 
-    def _section_for(self, bug: Bug, story: str, filed_for: str, owner: str) -> str:
-        """The Markdown for the part of an issue that Winnow maintains.
+    def _note_the_owner(self, bug: Bug, thread: Thread) -> None:
+        if bug.owner != thread.agreed_owner and _is_assigned_to(thread.issue, bug.owner):
+            words = f"On the farm, this bug now belongs to {bug.owner or 'nobody'}."
+            self._say(thread, f"{words}\n\n<!-- winnow owner={quote(bug.owner)} -->")
 
-        Text that comes from a trace is set as code, so that it cannot mention anyone. `filed_for`
-        is the bug's id when the issue was filed, which a later merge does not change.
-        """
-        facts = {
-            "Seen": counted(bug.failures, "time"),
-            "Brought in by": " or ".join(map(str, bug.brought_in)),
-            "First seen in": bug.first_build,
-            "Last seen in": bug.last_build,
-            "Fixed in": bug.fixed_build,
-            "Came back in": bug.back_build,
-        }
-        told = "\n".join(f"{name + ':':15}{value}" for name, value in facts.items() if value)
-        text = f"{told}\n\n{story[:_LONGEST_STORY]}".replace("<!--", "<!- -")
-        return "\n".join(
+    def _description_of(self, bug: Bug) -> str:
+        facts = [f"{'Seen:':15}{counted(bug.failures, 'time')}"]
+        facts += [f"First seen in: {bug.first_build}"] if bug.first_build else []
+        facts += [_origin_of(bug)] if bug.brought_in else []
+        return "\n\n".join(
             [
-                f"<!-- winnow bug={filed_for} owner={quote(owner)} -->",
-                f"Winnow found [this bug]({self._farm_url}/bugs/{bug.bug}), and keeps this section "
-                "up to date. It closes the issue when a build no longer has the bug.",
-                "",
-                *(f"    {line}".rstrip() for line in text.splitlines()),
-                "",
+                f"<!-- winnow bug={bug.bug} owner= -->\nWinnow found [this bug]({self._farm_url}"
+                f"/bugs/{bug.bug}). It comments here when there is news, and closes the issue when "
+                "the current build no longer has the bug.",
+                _as_code("\n".join(facts)),
+                _as_code(self._story_of(bug)),
                 f"Get the trace with `winnow fetch {bug.bug} -o {bug.bug}.trace`, and check a fix "
-                f"with `winnow fixed {bug.bug} --target TARGET`.",
-                f"{_title_marker(bug)}<!-- /winnow -->",
+                f"with `winnow fixed {bug.bug} --target TARGET`.\n{_title_marker(bug)}",
             ]
         )
 
 
-def _filed_for(issue: Issue) -> str | None:
-    """The id of the bug that Winnow's section of the issue names, if it has such a section."""
-    section = _SECTION.search(issue.body or "")
-    return section[1] if section else None
+def _as_code(text: str) -> str:
+    """Text that comes from a trace is set as code, so that it cannot mention anyone."""
+    lines = text[:_LONGEST_STORY].replace("<!--", "<!- -").splitlines()
+    return "\n".join(f"    {line}".rstrip() for line in lines)
+
+
+def _origin_of(bug: Bug) -> str:
+    return f"Brought in by: {' or '.join(map(str, bug.brought_in))}"
+
+
+def _is_settled(bug: Bug, listed: list[Issue]) -> bool:
+    """Whether a closed bug's only issue is closed too. Most are in the end, and cost no call."""
+    return [(each.html_url, each.state) for each in listed] == [(bug.ticket, "closed")]
 
 
 def _is_assigned_to(issue: Issue, owner: str) -> bool:
@@ -293,44 +236,31 @@ def _is_assigned_to(issue: Issue, owner: str) -> bool:
     return owner.casefold() in ([each.login.casefold() for each in issue.assignees] or [""])
 
 
-def _last_turn_of(issue: Issue) -> str:
-    """The marker of Winnow's latest closing or reopening of the issue, if it has made any."""
-    found = _LAST_TURN.search(issue.body or "")
-    return found[1] if found else ""
-
-
-def _notes_an_outdated_closing(bug: Bug, issue: Issue) -> bool:
-    """Whether a person has reopened the issue, and Winnow's reason for closing it has gone too."""
-    was_closed = any(f"turn={quote(it)}" in _last_turn_of(issue) for it in (_SAME_BUG, _FIXED_IN))
-    return was_closed and issue.state == "open" and bug.state != "fixed"
-
-
 def _host_of(url: str) -> str:
     return url.split("/")[2].casefold().removeprefix("www.")
 
 
-def _title_of(bug: Bug) -> str:
-    return (bug.title or f"{bug.target}: {bug.name}")[:_LONGEST_TITLE]
-
-
 def _title_marker(bug: Bug) -> str:
-    """Notes that the bug's title has been given to the issue, so that a person may change it."""
-    return f"<!-- winnow title={quote(_title_of(bug))} -->" if bug.title else ""
+    return f"<!-- winnow title={quote(bug.title[:_LONGEST_TITLE])} -->" if bug.title else ""
 
 
-def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
+def _turn_for(bug: Bug, thread: Thread) -> IssueTurn | None:
     """Whether the bug's issue should be closed as fixed or reopened, with the comment to post.
 
     Returns None to leave it alone. An issue that a person closed as "not planned" stays closed.
     """
-    if bug.state == "fixed":
+    issue = thread.issue
+    if bug.is_closed:
         words = f"{_FIXED_IN} `{bug.fixed_build}`."
-        return _Turn("closed", "completed", words, bug.fixed_unix_s)
-    was_merged = f"turn={quote(_SAME_BUG)}" in _last_turn_of(issue)
-    if was_merged and issue.state_reason == "not_planned" and not bug.muted:
-        words = "The merge was undone, so this is a bug of its own again."
-        return _Turn("open", "reopened", words, undoes_a_closing=True)
-    if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
+        return IssueTurn("closed", "completed", words, bug.fixed_unix_s)
+    if bug.muted:
+        return None
+    was_merged = thread.last_turn.startswith(_SAME_BUG) and issue.state_reason != "completed"
+    if was_merged or (thread.last_turn == _UNMERGED and thread.is_as_before_its_last_turn):
+        return IssueTurn("open", "reopened", _UNMERGED, undoes_a_closing=True)
+    if issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
+        return None
+    if bug.state == "fixed":  # whoever has closed the issue may have merged that fix
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
     seen_unix_s = max(bug.last_unix_s, bug.checked_unix_s or 0 if was_found else 0)
@@ -338,8 +268,7 @@ def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
         words = f"Winnow has seen this again, in `{bug.back_build or bug.last_build}`."
         if bug.back_build not in (None, bug.last_build):
             words += f" The newest build that has shown it is `{bug.last_build}`."
-        return _Turn("open", "reopened", words, bug.fixed_unix_s)
-    if f"turn={quote(_FIXED_IN)}" in _last_turn_of(issue):
-        words = "Since a merge or a split, the check of its fix no longer covers all of this bug."
-        return _Turn("open", "reopened", words, bug.fixed_unix_s, undoes_a_closing=True)
+        return IssueTurn("open", "reopened", words, bug.fixed_unix_s)
+    if thread.last_turn.startswith((_FIXED_IN, _UNCOVERED)):
+        return IssueTurn("open", "reopened", _UNCOVERED, bug.fixed_unix_s, undoes_a_closing=True)
     return None

@@ -33,14 +33,37 @@ def page(farm: Served) -> Iterator[Page]:
         yield page
 
 
-def _save(page: Page, name: str, text: str) -> None:
+def _save(page: Page, name: str, text: str, action: str = "edit") -> None:
+    """Waits for the next page, or for this one to say why there is none."""
     page.locator("#triage").evaluate("details => details.open = true")
     page.fill(f"[name={name}]", text)
+    page.click(f"[value={action}]")
+    page.locator("body:not(:has(#triage[open])), #unsaved:visible").wait_for()
+    page.wait_for_load_state()
+
+
+def test_a_mute_with_no_reason_keeps_what_was_typed(page: Page, colleague: Client) -> None:
+    _save(page, "title", "A long title", "mute")
+    expect(page.get_by_role("alert")).to_contain_text("Nothing was saved")
+    page.fill("[name=muted]", "it can wait")
     with page.expect_navigation():
-        page.click("[value=edit]")
+        page.click("[value=mute]")
+    bug = colleague.bug(CRASH).bug
+    assert (bug.title, bug.muted) == ("A long title", "it can wait")
+
+
+def test_an_edit_with_no_quorum_says_so_and_keeps_what_was_typed(
+    page: Page, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Triage, "refresh", AsyncMock(side_effect=UnavailableError("no quorum")))
+    _save(page, "title", "A long title")
+    expect(page.get_by_role("alert")).to_contain_text("Nothing was saved")
+    expect(page.locator("[name=title]")).to_have_value("A long title")
 
 
 def test_going_back_brings_no_old_owner_back(page: Page, colleague: Client) -> None:
+    page.route("**/live.js", lambda route: route.abort())  # which leaves no page to go back to
+    page.reload()
     _save(page, "owner", "ann")
     colleague.edit(CRASH, BugEdit(owner="bob"))
     page.go_back()

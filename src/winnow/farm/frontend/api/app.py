@@ -16,7 +16,7 @@ from winnow.farm.frontend.api import admin, bugs, ingest, metrics, reading
 from winnow.farm.frontend.api.common import Context, Farm
 from winnow.farm.frontend.api.routing import DESCRIBED, answer, gives
 from winnow.farm.frontend.web import pages, session
-from winnow.farm.frontend.web.html import problem_page
+from winnow.farm.frontend.web.html import problem_page, wants_a_page
 from winnow.farm.intake.desk import KeyInUseError
 from winnow.farm.intake.shapes import STATUS_OF, ApiError, Problem, Ready
 from winnow.farm.model.jobs import NotFoundError
@@ -81,7 +81,7 @@ async def _report(request: Request, error: Exception) -> Response:
     """Answers a request that has failed: with a page if it asked for one, and else in JSON."""
     problem = _as_api_error(request.app.state.context, error)
     status = error.status_code if isinstance(error, HTTPException) else STATUS_OF[problem.code]
-    if "page" in getattr(request.scope.get("route"), "tags", ()):
+    if wants_a_page(request):
         return problem_page(request, problem, status)
     text = str(problem).encode(errors="replace").decode()
     response = answer(Problem(problem.code, text), status)

@@ -12,6 +12,7 @@ from winnow.farm.frontend.api.common import Context
 from winnow.farm.intake.shapes import ApiError
 from winnow.report.page.render import duration, make_environment
 
+COOKIE = "winnow"
 MAX_FORM_BYTES = 2**16
 
 # The templates escape every value. Should some markup get past that, the browser will not run it.
@@ -58,4 +59,20 @@ def problem_page(request: Request, problem: ApiError, status: int) -> Response:
         wanted = f"{request.url.path}?{request.url.query}".removesuffix("?")
         unsaved = "" if request.method == "GET" else "&unsaved=true"
         return see(f"/login?then={quote(wanted)}{unsaved}")
-    return page("problem.html", status, problem=str(problem), visitor=None)
+    is_refused = request.method == "POST" and problem.code != "unknown"
+    return page(
+        "problem.html",
+        status,
+        problem=str(problem),
+        is_unsaved=is_refused and "nothing was saved" not in str(problem),
+        visitor=None,
+        has_cookie=COOKIE in request.cookies,
+    )
+
+
+def wants_a_page(request: Request) -> bool:
+    """Whether this request is for a page, or is a browser's for an address that does not exist."""
+    if route := request.scope.get("route"):
+        return "page" in getattr(route, "tags", ())
+    is_of_the_api = request.url.path.startswith("/v1/")
+    return "text/html" in request.headers.get("accept", "") and not is_of_the_api

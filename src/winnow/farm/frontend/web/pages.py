@@ -48,7 +48,7 @@ async def night(
     hours: Annotated[int, Query(ge=1, le=10**5)] = 24,
     skip: Skip = 0,
     search: str = "",
-    state: BugState | Literal[""] = "",
+    state: Literal[BugState, ""] = "",
     target: str = "",
     invariant: str = "",
     build: str = "",
@@ -77,6 +77,7 @@ async def night(
         shortage=_shortage(farm),
         order=order,
         wanted=wanted,
+        is_filtered=wanted != BugFilter(),
         listed=passing[skip : skip + MOST_BUGS],
         next_skip=skip + MOST_BUGS if passing[skip + MOST_BUGS :] else 0,
         here_with=lambda **changes: f"/?{request.url.include_query_params(**changes).query}",
@@ -162,7 +163,7 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug
         case {"action": ["unmerge"]}:
             changed = await triage.split(bug, (), key, visitor.name)
         case {"action": ["mute"]} if not form.get("muted", [""])[0].strip():
-            raise BadInputError("go back and say why the bug is muted, for whoever finds it so")
+            raise BadInputError("say why the bug is muted, for whoever finds it so")
         case {"action": ["edit" | "mute" | "unmute"]}:
             changed = await triage.edit(bug, edit_of(form), key, visitor.name)
         case _:

@@ -12,13 +12,11 @@ from fastapi import APIRouter, Depends, Request, Response
 from winnow.farm.frontend.api.common import Farm
 from winnow.farm.frontend.api.intake import check_again_after_the_body
 from winnow.farm.frontend.web import cookies
-from winnow.farm.frontend.web.html import HEADERS, form_of, page, see
+from winnow.farm.frontend.web.html import COOKIE, HEADERS, form_of, page, see
 from winnow.farm.intake.shapes import ApiError
 from winnow.farm.records.tokens import derived
 from winnow.farm.storage.access.interface import StoreError
 from winnow.report.page.render import stylesheet
-
-COOKIE = "winnow"
 
 _OWN_PATH = re.compile(r"(/|(/[A-Za-z0-9_-]+)+)(\?[!-~]*)?")
 _FILES = files("winnow.farm.frontend.web") / "templates"

@@ -1,4 +1,4 @@
-// Keeps a page that has <main data-live> up to date. Every page works without this.
+// Keeps a page that has <main data-live> up to date, and sends a bug's notes. Every page works without this.
 const EVERY_MS = 2000;
 
 function isBeingFilledIn(main) {
@@ -9,11 +9,21 @@ function isBeingFilledIn(main) {
   return fields.includes(document.activeElement) || fields.some(hasTyped);
 }
 
-// Swaps in the fresh content, and leaves each box that can be scrolled where the reader had put it.
+// The links and buttons that do what this one does, whatever their words are by now.
+function likeIn(main, control) {
+  const isAlike = (each) => each.getAttribute("href") === control.getAttribute("href");
+  return [...main.querySelectorAll(control.tagName)].filter(isAlike);
+}
+
+// Swaps in the fresh content. The keyboard's focus, and each box that can be scrolled, stay where
+// the reader had put them.
 function replaceContent(main, fresh) {
   if (main.isEqualNode(fresh)) return;
   const scrolled = [...main.querySelectorAll("section[id]")].map((each) => [each.id, each.scrollLeft]);
+  const focused = document.activeElement;
+  const place = likeIn(main, focused).indexOf(focused);
   main.replaceWith(fresh);
+  if (place >= 0) likeIn(fresh, focused).slice(0, place + 1).pop()?.focus({ preventScroll: true });
   for (const [id, left] of scrolled) document.getElementById(id)?.scrollTo({ left });
 }
 
@@ -33,14 +43,31 @@ async function update() {
           replaceContent(main, fresh.querySelector("main"));
         }
       } else {
-        problem = response.type === "opaqueredirect" ? "signed-out" : "stale";
+        problem = response.status === 404 ? "not-yours" : "stale";
+        if (response.type === "opaqueredirect") problem = "signed-out";
       }
     } catch {
       problem = "stale";
     }
-    for (const id of ["stale", "signed-out"]) document.getElementById(id).hidden = id !== problem;
+    for (const id of ["stale", "not-yours", "signed-out"]) document.getElementById(id).hidden = id !== problem;
   }
   setTimeout(update, EVERY_MS);
 }
 
+// Sends a bug's notes without leaving its page, so that what was typed stays if they are refused.
+async function saveNotes(event) {
+  event.preventDefault();
+  const form = event.target;
+  const body = new URLSearchParams(new FormData(form, event.submitter));
+  let problem = "The farm does not answer, so this may not have been saved. Try again.";
+  try {
+    const response = await fetch(form.getAttribute("action"), { method: "POST", body });
+    if (response.redirected) return location.assign(response.url);
+    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    problem = page.querySelector("[role=alert]").textContent;
+  } catch {}
+  Object.assign(document.getElementById("unsaved"), { textContent: problem, hidden: false });
+}
+
+document.querySelector("#triage form")?.addEventListener("submit", saveNotes);
 setTimeout(update, EVERY_MS);

@@ -1,0 +1,44 @@
+# The farm stores facts, and does not guess history
+
+## The problem
+
+Six known bugs had one root. The farm guessed which build was newer, which night had told anyone of a bug, and which result a note was meant for, and it shared an issue's text with people. Each earlier fix had added one more guess: [labels that show a build's age](bugs/a-rebuilt-old-version-closed-a-later-bug.md), [nights that overlap](bugs/a-retried-night-passed-its-new-bug.md), and a second read before each write to GitHub.
+
+Nothing here was measured on long nights. The evidence is the tests that are named below, and a ledger of 984b4db8 whose twelve entries and eleven nights open as that commit showed them.
+
+## What closes a bug
+
+A superseded image and a true fix look the same to the farm: a digest that it has never seen, on which the traces pass. So each check is stored with whether its build was the project's current one, and only such a check closes a bug.
+
+| Option | Outcome |
+|---|---|
+| Guess from the label, as before | Deleted. It missed an old build with another label or none, and refused a true fix labelled `main` |
+| Leave the state `ongoing` until the current build passes | Not built. It is the simplest, but 984b4db8 documents that `winnow fixed` makes the state `fixed`, and scripts read that |
+| Ask git whether the build descends from the current one | Not built. Images and `--build` labels have no commit |
+| `fixed` is a fact about one build, and `is_closed` needs the current one | Chosen |
+
+The price is that a script which reads only `state` still sees `fixed` after a check of an old build, until the next night makes that `came-back`. The webhook's `fixed` is sent at that time too, with the build's name. The order in which the farm first saw builds still decides which failure reopens a bug, since stored ledgers must keep their states.
+
+One more guess was found on the way. A check counted if its build had *ever since* been a night's, so a repeated night that reopened one bug turned another bug's earlier check into a fix. It now counts only nights from before the check. Tests: `tests/farm/bugs/test_closing.py`, `test_a_repeated_command_that_reopens_one_bug_makes_no_fix_of_anothers_check`.
+
+## What is new
+
+A night stores one moment, and a bug that was listed later is new. A list of ids would say the same, but merges and splits would have to rewrite it, and it would be in every version of the night's record. A night on the same digest or commit takes the same moment, so no reader of a verdict need be tracked.
+
+The price is that a bug stays new until the build changes, since tomorrow's night and a retry after midnight are the same request. `--baseline` ends that. A label that is no commit does not count as the same build, or a team that labels every build `main` would never get a new baseline. So a retry of a build that is not reproducible, under such a label, has a later baseline.
+
+## Whose notes they are
+
+A bug's notes belong to the result that was its smallest when it got them. If that result still fails after a look-alike's fix, the roads that pass are split off with the ordinary split, and the next check closes them. No fix, issue or mute moves between ids, which is what [the earlier attempt](bugs/a-look-alikes-fix-closed-a-filed-bug.md) feared. The look-alike's return is still noticed, since it has an entry of its own.
+
+A duplicate that a fix has set apart, and whose result a mute of another open bug covers, fails no night. It keeps its own entry.
+
+A failure that was never minimized is held against the muted bug's results by the test that tells a search that it has slipped. If it contradicts them all, the night has no verdict. How often that happens by chance on a real controller was not measured. To have the farm search such a failure by itself would be better, and needs the difference in the classes of packs, whose ids are stored.
+
+## An issue's text
+
+GitHub has no conditional write, so Winnow writes the text once and keeps its markers in its own comments. A comment goes before the closing or reopening that it announces, and notes the issue's state, so the next command can tell a change that never landed from one that a person has undone. Comments of strangers are ignored. The price is one or two calls for each open bug, where one with no news cost none.
+
+## A verdict's traces
+
+On 600 workers a night gave its verdict while 635 failing traces were on their way, since it waited 15 s for them at most. It now waits until none has come for 45 s, which is over twice the time for which a worker holds a pack. This was checked only in the simulation.
