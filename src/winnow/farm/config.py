@@ -78,6 +78,7 @@ class Access(Struct, forbid_unknown_fields=True):
     voter_count: Literal[5, 6] = 5
     # The identities of the replacements whose old machines the operator has all declared erased.
     sole: tuple[str, ...] = ()
+    removed: tuple[str, ...] = ()  # the names of former stores, which are never used again
 
     def __post_init__(self) -> None:
         if self.voter_count == 6 and len(self.stores) < 6:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from winnow.cli.operator import stores as stores_command
 from winnow.cli.output import (
     example,
     finish,
@@ -47,6 +48,7 @@ BucketEndpoint = Annotated[
         "winnow configure -o config --add-stores s7 --zones s7=a",
         "winnow configure -o config --replace-store store2=s8",
         "winnow configure -o config --erased store2",
+        "winnow configure -o config --remove-store store7",
     )
 )
 def configure(
@@ -108,6 +110,13 @@ def configure(
             help="Give a store's place to a new machine, and shut the old one out for good.",
         ),
     ] = None,
+    remove_store: Annotated[
+        str | None,
+        typer.Option(
+            metavar="STORE",
+            help="Take a store out of the running farm, once its copies are elsewhere.",
+        ),
+    ] = None,
     erased: Annotated[
         list[str] | None,
         typer.Option(
@@ -164,6 +173,7 @@ def configure(
     from winnow.farm.storage.access.members import Members
 
     changes_stores = add_stores is not None or replace_store or erased or six_voters
+    changes_stores = changes_stores or remove_store is not None
     renews = rotate_secrets or renew_certificates
     is_new = not (changes_stores or renews or (out / files.STORE_FILE).exists())
     needs_restart = renews or certificate or authority or trust_one_machine
@@ -196,6 +206,7 @@ def configure(
         _require_as_it_is(farm, wanted)
     before = farm.store.access
     has_chosen_on_tls = not (is_new or farm.is_all_on_loopback)
+    removed = None if remove_store is None else farm.remove_store(remove_store.strip())
     for replacement in replace_store or ():
         name, has_host, host = replacement.partition("=")
         farm.replace_store(name.strip(), _host(host) if has_host else None)
@@ -236,6 +247,8 @@ def configure(
     farm.add_machines(_hosts(workers) if workers else ())
     farm.coordinator.trust_one_machine |= trust_one_machine
     warnings = farm.check_certificates()
+    if removed is not None:
+        stores_command.remove_store(before, removed)
     try:
         farm.save(out)
     except OSError as error:
@@ -281,7 +294,12 @@ def _after_a_change(before: "Access", farm: "Farm") -> list[str]:
     promoted = after.voters[before.voter_count :]
     new = [each for each in after.stores if each.identity not in known or each in promoted]
     steps = [_to_start("store", store.name, store.host) for store in new]
-    if not new and after.stores != before.stores:
+    steps += [
+        f"{name} is no longer in the farm. Stop it, and erase its disk once `winnow stores` exits"
+        " with 0."
+        for name in sorted({*after.removed} - {*before.removed})
+    ]
+    if not new and {*after.stores} - {*before.stores}:
         steps.append("For the zones, restart any one store with its new file.")
     if steps:
         steps.append("The other nodes need no restart. Give them their new files for their next.")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn, TypeVar
 
 import typer
 
-from winnow.cli.output import CommandError, Status, example, finish
+from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.farm.config import Access, AnyConfig, load_config
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
@@ -222,6 +222,16 @@ def _go_on(access: Access) -> NoReturn:
         )
     result = {"epoch": started.epoch.number, "source": started.source, "absent": absent}
     finish(text, result)
+
+
+def remove_store(access: Access, name: str) -> None:
+    """The part of `winnow configure --remove-store` that talks to the stores."""
+    from winnow.farm.operate import store_removal
+
+    def tell(count: int) -> None:
+        note(f"Waiting for other stores to fetch {counted(count, 'blob')} of {name}.")
+
+    _run(store_removal.remove_store(access, name, tell))
 
 
 def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, object]]:

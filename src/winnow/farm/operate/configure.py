@@ -100,8 +100,17 @@ class Farm(Struct):
 
     def add_stores(self, hosts: Sequence[str]) -> None:
         """Adds a store on each of these hosts. The sixth votes, and later ones hold only blobs."""
-        self._use_stores(store_list.with_more(self.store.access.stores, hosts, self._store_port))
+        stores, removed = self.store.access.stores, len(self.store.access.removed)
+        self._use_stores(store_list.with_more(stores, hosts, self._store_port, removed))
         self.use_six_voters()
+
+    def remove_store(self, name: str) -> str:
+        """Gives that store's name. Save this only once `store_removal` has taken it out."""
+        access = self.store.access
+        gone = store_list.removable(access.stores, name)
+        stores = tuple(store for store in access.stores if store != gone)
+        self._tell_every_role(stores=stores, removed=tuple(sorted((*access.removed, gone.name))))
+        return gone.name
 
     def use_six_voters(self) -> None:
         if len(self.store.access.stores) < store_list.VOTERS:

@@ -44,6 +44,8 @@ async def find_lost_blobs(access: Access, give_up: bool = False) -> list[str]:
     """
     with tempfile.TemporaryDirectory() as scratch, contextlib.closing(_ArchiveCache()) as cache:
         async with connect(access, Path(scratch)) as storage:
+            # A blob that such a store has lost is looked for by itself, and so is never missed.
+            storage.blobs.trusts_unchecked_stores = True
             search = _Search(storage, cache)
             lost = await search.find(None if give_up else MOST_NAMED)
             if give_up:

@@ -32,12 +32,13 @@ def new_list(hosts: Sequence[str], first_port: int, zones: Mapping[str, str]) ->
     return with_zones(stores, zones)
 
 
-def with_more(stores: Stores, hosts: Sequence[str], first_port: int) -> Stores:
+def with_more(stores: Stores, hosts: Sequence[str], first_port: int, removed: int = 0) -> Stores:
+    """`removed` is how many stores the farm has had besides, whose names are not used again."""
     for host in hosts:
         ports = _free_ports(stores, host, first_port)
         zones_there = Counter(store.zone for store in stores if store.host == host)
         zone = min(zones_there, key=zones_there.__getitem__, default="")
-        added = _in_zone(StoreAddress(f"store{len(stores) + 1}", host, *ports), zone)
+        added = _in_zone(StoreAddress(f"store{len(stores) + removed + 1}", host, *ports), zone)
         stores = (*stores, structs.replace(with_a_new_identity(added), is_a_replacement=False))
     return stores
 
@@ -50,6 +51,16 @@ def find(stores: Stores, name: str) -> StoreAddress:
         names = ", ".join(store.name for store in stores)
         raise BadInputError(f"{name!r} names no one store (the stores are {names})")
     return found[0]
+
+
+def removable(stores: Stores, name: str) -> StoreAddress:
+    """The store of this name, or on this host, if it is one that holds only blobs."""
+    if (store := find(stores, name)) in stores[:VOTERS]:
+        raise BadInputError(
+            f"{store.name} is one of the first {VOTERS} stores, which hold the ledger and cannot be"
+            f" fewer (to free its machine, use --replace-store {store.name}=HOST)"
+        )
+    return store
 
 
 def with_a_replacement(stores: Stores, name: str, host: str | None, first_port: int) -> Stores:

@@ -221,7 +221,7 @@ class Caller:
         await self._session.close()
 
     def learn(self, members: Members) -> None:
-        if (members.stores or members.sole) and members != self._last_heard:
+        if members not in (Members(), self._last_heard):
             self.members, self._last_heard = self._heard.add(members), members
             self.access = self.members.applied_to(self.access)
 

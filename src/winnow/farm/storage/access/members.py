@@ -2,6 +2,7 @@
 
     `winnow configure`                       writes a change into the files
     a machine that the change brings in      enters it in the record (ledger/arrival.py)
+    or `configure --remove-store` itself     (operate/store_removal.py)
     a quorum of the voters                   commit it: blobs count only under a record that they
                                              all have (blobs/membership.py), and new voters only in
                                              an epoch that they have started (ledger/epochs.py)
@@ -36,11 +37,12 @@ class Members(Struct, frozen=True):
 
     stores: tuple[StoreAddress, ...] = ()
     voter_count: Literal[5, 6] = 5
-    sole: tuple[str, ...] = ()  # as in `Access`
+    sole: tuple[str, ...] = ()  # these two are as in `Access`
+    removed: tuple[str, ...] = ()
 
     @classmethod
     def of(cls, access: Access) -> "Members":
-        return cls(access.stores, access.voter_count, access.sole)
+        return cls(access.stores, access.voter_count, access.sole, access.removed)
 
     @property
     def voters(self) -> tuple[StoreAddress, ...]:
@@ -110,9 +112,11 @@ class Members(Struct, frozen=True):
         voter_count = (
             self.voter_count if self.voter_count > other.voter_count else other.voter_count
         )
-        identities = (store.issued_identity for store in stores.values())
+        removed = tuple(sorted({*self.removed, *other.removed}))
+        staying = tuple(store for store in stores.values() if store.name not in removed)
+        identities = (store.issued_identity for store in staying)
         sole = tuple(each for each in identities if each in self.sole or each in other.sole)
-        return Members(tuple(stores.values()), voter_count, sole)
+        return Members(staying, voter_count, sole, removed)
 
     def with_the_zones_in(self, listed: "Members") -> "Members":
         """Enters each change of a zone that a file has and this record lacks, as the latest.

@@ -62,10 +62,12 @@ async def announce_the_end(name: str, stores: KnownStores) -> None:
 
 
 async def _keep_telling(name: str, stores: KnownStores) -> None:
-    (successor,) = (store for store in stores if store.name == name)
+    """A store that was removed has no successor to tell."""
+    successors = [store for store in stores if store.name == name]
     while True:
         with contextlib.suppress(CallFailedError):
-            await successor.announce_a_handover()
+            for successor in successors:
+                await successor.announce_a_handover()
         await asyncio.sleep(TELL_EVERY_S)
 
 

@@ -11,7 +11,7 @@ blob, and its stand-in drops it. For each blob:
     three other holders are better homes than it is        it drops its copy
 
 The same rules fill a new store. A store that cannot use one of its files or folders is passed over
-for the blobs that belong there.
+for the blobs that belong there. One that is being removed gives its copies, but is no blob's home.
 """
 
 from collections import Counter
@@ -66,6 +66,7 @@ def plan_repair(
         if key := Key.parse(name):
             plan.deleted[key] = [at for at, each in listings.items() if name in each.tombstones]
     ailing = {store: listing.unusable for store, listing in listings.items() if listing.unusable}
+    leaving = {store for store, listing in listings.items() if listing.is_leaving}
     for name in set[str]().union(*(listing.copies for listing in listings.values())) - tombstones:
         if (key := Key.parse(name)) is None:
             continue
@@ -74,10 +75,10 @@ def plan_repair(
             if len(holders) < COPIES:
                 plan.scarce.add(key)
             unable = {store for store, starts in ailing.items() if name.startswith(starts)}
-            if own in homes_of(key.blob_id, {*takers, *holders} - unable, zones):
+            if own in homes_of(key.blob_id, {*takers, *holders} - unable - leaving, zones):
                 plan.lacking[key] = holders
-        elif len(holders) > COPIES:
-            homes = homes_of(key.blob_id, holders, zones)
+        elif len(holders) > COPIES and own not in leaving:
+            homes = homes_of(key.blob_id, {*holders} - leaving, zones)
             if own not in homes:
                 plan.surplus[key] = homes
     for name in listings[own].damaged - tombstones:

@@ -34,6 +34,8 @@ STOCK_S = 3.0
 PATIENCE_S = 3.0
 # For this long after a call to a store has failed, the other stores are asked before it.
 DISTRUST_S = 10.0
+# A store that is being removed goes back to work this long after the command has stopped.
+LEAVING_LASTS_S = 10.0
 # Stores compare their lists of blobs in sixteen parts, by the first digit of the blobs' ids.
 PREFIXES = tuple("0123456789abcdef")
 # An echo takes several packets, even jumbo frames, since a path may lose only the large ones.
@@ -71,6 +73,7 @@ class Listing(Struct, frozen=True):
     is_checked: bool = False
     # The store can neither read nor replace the copies whose names begin with one of these.
     unusable: tuple[str, ...] = ()
+    is_leaving: bool = False  # It is being removed, so its copies must be made elsewhere too.
 
 
 class Deletion(Struct, frozen=True, array_like=True):
@@ -217,6 +220,11 @@ class RemoteStore:
         async with self._call("POST", path, timeout=aiohttp.ClientTimeout(STOCK_S)):
             pass
 
+    async def announce_its_removal(self) -> None:
+        """For the next LEAVING_LASTS_S, the store takes no copy, and is no blob's home."""
+        async with self._call("POST", "leaving", timeout=aiohttp.ClientTimeout(STOCK_S)):
+            pass
+
     async def echo(self) -> None:
         """Sends some bytes to the store and back, as a transfer would, but touches no disk."""
         timeout = aiohttp.ClientTimeout(STOCK_S)
@@ -306,15 +314,15 @@ class KnownStores(list[RemoteStore]):
         super().__init__(RemoteStore(self, address) for address in access.stores)
 
     def learn(self, members: Members) -> None:
-        before = self.members
+        before, clients = self.members.stores, {store.name: store for store in self}
         self.members = self._heard.add(members)
         self.members_hash = hash_of(self.members)
-        del self[len(self.members.stores) :]
-        for index, address in enumerate(self.members.stores):
-            if index == len(self):
-                self.append(RemoteStore(self, address))
-            elif address != before.stores[index]:
-                self[index].point_at(address)
+        for address in self.members.stores:
+            if address.name not in clients:
+                clients[address.name] = RemoteStore(self, address)
+            elif address not in before:
+                clients[address.name].point_at(address)
+        self[:] = (clients[address.name] for address in self.members.stores)
 
 
 @functools.lru_cache(maxsize=1)

@@ -77,13 +77,13 @@ class Repairer:
         self._damage_seen_to = 0
         self._own = own
         self._folder = folder
-        self._stores = {store.name: store for store in stores}
+        self._stores = {store.name: store for store in stores}  # with any that have been removed
         self._heard_s = dict.fromkeys(self._stores, time.monotonic())
         # For each prefix that needed no repair, the revisions and the stores that this was worked
         # out from. It is not compared again until one of those changes.
         self._settled: dict[str, object] = {}
         self._comparing_s = 0.0  # of CPU, in the latest pass
-        self._known = stores  # this list grows if a store is added
+        self._known = stores  # this list follows the farm's members
         self._lister = Lister()  # of the latest pass
         self._fetcher = Fetcher(folder, self._stores)
         self.remover = Remover(folder, self._stores)
@@ -159,7 +159,7 @@ class Repairer:
             self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
         # These are set together, and only after every prefix has been compared. Otherwise the store
         # could report that it lacks nothing too early.
-        self.unheard = tuple(name for name in self._stores if name not in stocks)
+        self.unheard = tuple(store.name for store in self._known if store.name not in stocks)
         lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
         self._lacking = lacked
         if not self.unheard:
@@ -198,7 +198,7 @@ class Repairer:
                 await fetcher.fetch(plan.lacking, time.monotonic() + FETCH_FOR_S)
 
     def _zones(self) -> dict[str, str]:
-        return {name: store.zone for name, store in self._stores.items()}
+        return {store.name: store.zone for store in self._known}
 
     def _takers(self, stocks: Mapping[str, Stock]) -> list[str]:
         """The stores that have room for copies, and have not been silent for long."""
@@ -238,7 +238,7 @@ class Repairer:
             return plan, gone
 
         plan, gone = await asyncio.to_thread(compare)
-        if len(listings) < len(self._stores) or any(each.unusable for each in listings.values()):
+        if len(listings) < len(self._known) or any(each.unusable for each in listings.values()):
             gone = set()  # they may be where nobody can look just now
         for name in sorted(gone - self._mourned):
             logger.error("%s is lost: every copy of it has vanished", name)
@@ -296,14 +296,14 @@ class Repairer:
                 stocks[store.name] = await store.stock(revisions=True)
 
         await on_the_present_stores(self._known, lambda: asyncio.gather(*map(ask, self._known)))
-        for store in self._known:
-            self._stores[store.name] = store
-            self._heard_s.setdefault(store.name, time.monotonic())
-        return stocks
+        self._stores |= {store.name: store for store in self._known}
+        now_s = time.monotonic()
+        self._heard_s = {store.name: self._heard_s.get(store.name, now_s) for store in self._known}
+        return {name: stock for name, stock in stocks.items() if name in self._heard_s}
 
     async def _piece_together(self, key: Key) -> None:
         """Mends a blob that is damaged on every store, by taking each chunk where it is good."""
-        blobs = StoredBlobs([*self._stores.values()], COPIES)
+        blobs = StoredBlobs([*self._known], COPIES)
         began_s = time.monotonic()
         try:
             await self._folder.save(key, blobs.stream_sealed(key.blob_id))

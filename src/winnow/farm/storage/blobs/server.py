@@ -40,6 +40,7 @@ from winnow.farm.storage.blobs.refill import Refill
 from winnow.farm.storage.blobs.remote import (
     ECHO_BYTES,
     IDENTITY_HEADER,
+    LEAVING_LASTS_S,
     MEMBERS_HEADER,
     NEARLY_FULL_HEADER,
     READ_BUFFER_BYTES,
@@ -104,6 +105,11 @@ class BlobServer:
         self._quotas = quotas or DiskQuotas()
         has_an_old_machine = self.members().named(name).is_a_replacement and config.bucket is None
         self._handover_until_s = time.monotonic() + WORD_LASTS_S if has_an_old_machine else 0.0
+        self._leaving_until_s = 0.0
+
+    @property
+    def _is_leaving(self) -> bool:
+        return time.monotonic() < self._leaving_until_s
 
     @property
     def _awaits_a_handover(self) -> bool:
@@ -126,6 +132,7 @@ class BlobServer:
                 web.get("/{store}/stock", self._stock),
                 web.get("/{store}/members", self._list_members),
                 web.post("/{store}/handover", self._note_a_handover),
+                web.post("/{store}/leaving", self._note_its_removal),
                 web.post("/{store}/echo", self._echo),
                 web.post("/{store}/rehearsal", self._rehearse),
             ]
@@ -145,6 +152,8 @@ class BlobServer:
             raise web.HTTPBadRequest(text="there is no such call")
         if request.match_info["store"] != self._name:
             raise web.HTTPMisdirectedRequest(text=f"this is {self._name}")
+        if self._is_leaving and request.match_info.handler in (self._save, self._confirm):
+            raise web.HTTPServiceUnavailable(text="it is being removed")
         try:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
@@ -156,7 +165,7 @@ class BlobServer:
     async def _sign(self, _: web.Request, response: web.StreamResponse) -> None:
         response.headers[IDENTITY_HEADER] = self._identity
         response.headers[MEMBERS_HEADER] = hash_of(self.members())
-        if self._copies.is_nearly_full:
+        if self._copies.is_nearly_full or self._is_leaving:
             response.headers[NEARLY_FULL_HEADER] = "1"
 
     async def _list_members(self, _: web.Request) -> web.Response:
@@ -166,6 +175,10 @@ class BlobServer:
         self._handover_until_s = time.monotonic() + WORD_LASTS_S
         if "ended" in request.query and self.refill is not None:
             self.refill.end()
+        return web.Response()
+
+    async def _note_its_removal(self, _: web.Request) -> web.Response:
+        self._leaving_until_s = time.monotonic() + LEAVING_LASTS_S
         return web.Response()
 
     def _machine_of(self, request: web.Request) -> str | None:
@@ -275,7 +288,9 @@ class BlobServer:
         is_checked = self.repairer is None or self.repairer.is_checked
         is_checked &= not self._awaits_a_handover
         listing = await self._copies.listing(request.match_info["prefix"])
-        listing = msgspec.structs.replace(listing, is_checked=is_checked)
+        listing = msgspec.structs.replace(
+            listing, is_checked=is_checked, is_leaving=self._is_leaving
+        )
         return web.Response(body=msgspec.json.encode(listing))
 
     async def _echo(self, request: web.Request) -> web.Response:
@@ -310,6 +325,9 @@ class BlobServer:
             awaits_a_handover=self._awaits_a_handover,
             greedy=self._quotas.used_up(0.9),
         )
+        if self._is_leaving:  # That changes each of its listings.
+            revisions = {prefix: ~revision for prefix, revision in stock.revisions.items()}
+            stock = msgspec.structs.replace(stock, has_room=False, revisions=revisions)
         if self.repairer is not None:
             stock = msgspec.structs.replace(
                 stock,

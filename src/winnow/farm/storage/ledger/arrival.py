@@ -66,7 +66,7 @@ async def members_to_start_with(
     new_voters = {it.name for it in changed.voters} - {it.name for it in farm.voters}
     if not (is_new or name in new_voters):
         present = tuple(filter(farm.has_issued, listed.stores))
-        changed = farm.merged_with(Members(present, sole=listed.sole))
+        changed = farm.merged_with(Members(present, sole=listed.sole, removed=listed.removed))
     changed = _with_the_gaps_filled(changed, listed, own)
     if changed.has_moved_from(own):
         raise BadInputError(why_it_is_left_behind(changed.named(name)))

@@ -107,10 +107,11 @@ class BlobSupervisor:
 
     async def _hand_over(self) -> None:
         members, root = self.members(), self._folder / "blobs"
-        own, successor = (each.named(self._name) for each in (Members.of(self._access), members))
+        own = Members.of(self._access).named(self._name)
         # It cannot speak for a machine that came after it, or for one whose blobs it never got.
-        is_the_last = own.incarnation + 1 >= successor.incarnation
-        is_the_last &= not members.has_moved_from(own)
+        is_the_last = not members.has_moved_from(own) and any(
+            it.name == own.name and it.incarnation <= own.incarnation + 1 for it in members.stores
+        )
         had_all = is_the_last and not Refill(root, members).is_under_way
         async with remote_stores(members.applied_to(self._access)) as stores:
             stores.learn(members)

@@ -98,8 +98,8 @@ class Greeter:
 
     async def _keep_greeting(self, name: str) -> None:
         while True:
-            members, pause_s = self._caller.members, GREET_EVERY_S
-            if name != self.name and (peer := members.named(name)) in members.voters:
+            voters, pause_s = {it.name: it for it in self._caller.members.voters}, GREET_EVERY_S
+            if name != self.name and (peer := voters.get(name)):
                 if self.is_sure:
                     await self._greet(peer)
                 if not self.is_sure or name in _recent(self._answered_at_s) - self.in_touch:

@@ -32,6 +32,8 @@ class StorePlace:
     @property
     def objection(self) -> str:
         """Why this machine must stay out, or "" if it need not."""
+        if self.own.name in self._caller.members.removed:
+            return f"{self.own.name} has been removed from the farm, and its name is not used again"
         listed = self._caller.members.named(self.own.name)
         if listed.identity == self.own.identity and not self._is_a_double:
             return ""

@@ -101,8 +101,8 @@ class Gatekeeper:
                         await asyncio.sleep(RETRY_S)
                     untried = [each for each in voters if each not in failed]
                     # Its own store comes first, since that is not among any that are frozen.
-                    own = self.members().named(self._store.name)
-                    source = own if own in untried else random.choice(untried)
+                    own = [each for each in untried if each.name == self._store.name]
+                    source = random.choice(own or untried)
                     continue
                 failed.clear()
                 if reply.answers[0].found != known:
