@@ -343,11 +343,7 @@ def _in_an_image(made: Path, folder: Path, script: str) -> Target:
         ("log = open('/keys/private', 'a')", ()),
         ("with open('/keys/private', 'a') as log: log.write('up')", ()),
         ("os.utime('/keys/private')", ()),
-        pytest.param(
-            "def complain(): print('BUG', file=open('/keys/private', 'a'))",
-            (),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks moved"),
-        ),
+        ("def complain(): print('BUG', file=open('/keys/private', 'a'))", ()),
     ],
     ids=["moved", "held open", "written", "touched", "opened only for errors"],
 )
@@ -363,7 +359,7 @@ def test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_i
 def test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used(
     made: Path, tmp_path: Path
 ) -> None:
-    target = _in_an_image(made, tmp_path, "")
+    target = _in_an_image(made, tmp_path, "log = open('/moved.log', 'a')")
     check = replace(target.check, invariants=("crash",), never=("BUG",))
     target = replace(target, logs=("/keys/private",), check=check)
     trace = run(tmp_path, target, {"do": "controller-wipe", "replica": 0})

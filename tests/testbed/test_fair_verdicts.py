@@ -78,6 +78,19 @@ def test_a_run_has_no_verdict_if_a_log_that_may_hold_exceptions_is_never_made(
     assert '"exception" judged nothing' in verdict_of(run(tmp_path, target, LINK_DOWN))
 
 
+@pytest.mark.parametrize(("line", "verdict"), [("BUG", "logged to errors.txt"), ("up", "clean")])
+def test_a_log_that_has_moved_away_from_a_file_that_prepare_touches_hides_no_violation(
+    tmp_path: Path, line: str, verdict: str
+) -> None:
+    logs = f"JOURNAL.with_name('errors.txt').write_text('{line}')"
+    target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {logs}")
+    target = replace(
+        target, logs=("{state_dir}/old.log",), prepare=("touch", "{state_dir}/old.log")
+    )
+    target = replace(target, check=replace(target.check, never=("BUG",)))
+    assert verdict in verdict_of(run(tmp_path, target, LINK_DOWN))
+
+
 def test_a_fuzz_run_that_skipped_time_has_misled_does_not_pass() -> None:
     asks_tcp = 'writer.get_extra_info("socket").getsockopt(6, socket.TCP_INFO, 104)'
     target = patched(router(), AT_NEWS_OF_A_PORT, f"{AT_NEWS_OF_A_PORT}; {asks_tcp}")
@@ -583,19 +596,19 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
 @pytest.mark.parametrize(
     ("ending", "verdict"),
     [
-        ("[].pop()", "the main thread of replica 0 may have died"),
-        ("try: [].pop()\n    except KeyboardInterrupt: pass", "may have died"),
+        ("[].pop()", "the main thread of replica 0 has died"),
+        ("try: [].pop()\n    except KeyboardInterrupt: pass", "has died"),
         ("try: json.loads('')\n    except ValueError: traceback.print_exc()", "clean"),
-        ("try: [].pop()\n    except OSError: pass", "may have died"),
-        ("try: [].pop()\n    except Exception: raise", "may have died"),
+        ("try: [].pop()\n    except OSError: pass", "has died"),
+        ("try: [].pop()\n    except Exception: raise", "has died"),
         ("try: [].pop()\n    except IndexError: traceback.print_exc()", "clean"),
         ("os.system(f'echo 1/0 > hook.py; {sys.executable} hook.py')", "clean"),
         (
             "try: [].pop()\n    except (KeyboardInterrupt, asyncio.CancelledError): pass",
-            "have died",
+            "has died",
         ),
-        ("try: [].pop()\n    except json.JSONDecodeError: traceback.print_exc()", "may have died"),
-        ("try: json.loads('')\n    except (OSError, socket.herror): print('bye')", "may have died"),
+        ("try: [].pop()\n    except json.JSONDecodeError: traceback.print_exc()", "has died"),
+        ("try: json.loads('')\n    except (OSError, socket.herror): print('bye')", "has died"),
         ("try: open('')\n    except socket.error: traceback.print_exc()", "clean"),
         ("try: json.loads('')\n    except json.JSONDecodeError: traceback.print_exc()", "clean"),
         (
@@ -611,13 +624,13 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
             "log = traceback.print_exc\n    try: json.loads('')\n    except ValueError: log()",
             "clean",
         ),
-        ("try: json.loads('')\n    except socket.herror: traceback.print_exc()", "may have died"),
-        pytest.param(
+        ("try: json.loads('')\n    except socket.herror: traceback.print_exc()", "has died"),
+        (
             "Made = type('Made', (Exception,), {})\n"
             "    try: raise Made\n    except socket.herror: traceback.print_exc()",
-            "may have died",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a base"),
+            "has died",
         ),
+        ("sys.excepthook = lambda *_: print('bye'); [].pop()", "has died"),
     ],
     ids=[
         "dies",
@@ -637,6 +650,7 @@ os.kill(int(sys.argv[1]), signal.SIGUSR2)"""
         "logs by a function of its own",
         "dies of a library's error and would log another",
         "dies of a class with no source and would log another",
+        "dies with no traceback",
     ],
 )
 def test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died(

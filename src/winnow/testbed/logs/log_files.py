@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import stat
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import cached_property
@@ -176,6 +177,7 @@ class LogFile:
         self._modified_ns = 0
         self._rewriting = RewriteWatch()
         self.has_existed = False
+        self.first_start_ns = 0  # of a writer, by the machine's time of day
         self._as_shipped: os.stat_result | None = None  # while nothing shows that the run uses it
 
     def read(self, is_last: bool = False) -> None:
@@ -201,6 +203,13 @@ class LogFile:
         counts only once it has changed, or `look_for_a_writer` has found one.
         """
         return self.has_existed and not self._as_shipped
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the file is there, and nothing has touched it since its writer first started."""
+        with suppress(OSError):
+            return self.find().stat().st_mtime_ns <= self.first_start_ns
+        return False
 
     def note_wipe(self) -> None:
         """Call it once Winnow has put the build's own files back, which is no use of the log."""
@@ -278,6 +287,7 @@ class LogFile:
 
     def note_start(self) -> None:
         """Call it before a writer starts. If the log was wiped since the last, no line is lost."""
+        self.first_start_ns = self.first_start_ns or time.time_ns()
         if self._stream and not os.fstat(self._stream.fileno()).st_nlink:
             self._drain(is_last=True)
             self.close()

@@ -5,10 +5,12 @@ that counts at once is put in the deployment's `crash`, which ends the run.
 """
 
 from math import inf
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from winnow.testbed.deployment import Deployment
+from winnow.testbed.logs.stray_logs import has_a_violation, stray_texts
 from winnow.testbed.processes.member import Member
 from winnow.testbed.verdict.leaks import LeakWatch
 from winnow.testbed.verdict.outages import OutageWatch
@@ -188,15 +190,29 @@ class Referee:
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
         doubt = next(losses, self.outages.doubt or deployment.tracebacks.doubt)
-        return deployment.why_blind or deployment.judge.why_blind or doubt
+        return deployment.why_blind or deployment.judge.why_blind or doubt or self._moved_log()
+
+    def _stray_texts(self) -> list[Path]:
+        members = self._deployment.supervisor.members if self._readers_of_logs else ()
+        logs = [log for member in members for log in member.logs]
+        return stray_texts(self._deployment.workspace.folder, logs)
+
+    def _moved_log(self) -> str:
+        for text in self._stray_texts():
+            if has_a_violation(text, self._deployment.target):
+                return f"a violation may have been logged to {text.name} (add that file to `logs`)"
+        return ""
 
     def _missing_logs(self) -> list[str]:
         """The `logs` that an invariant should have searched, and that no replica has ever used."""
         found: dict[tuple[str, str], bool] = {}
+        has_another_log = any("log" in each.name for each in self._stray_texts())
         for member in self._deployment.supervisor.members if self._readers_of_logs else ():
             for path, log in zip(member.spec.logs, member.logs, strict=False):
                 key = member.id.name, path
-                found[key] = found.get(key, False) or log.is_in_use
+                # All that an image writes lies in the run's folder, where a moved log would show.
+                is_for_errors = bool(member.spec.image) and log.is_silent and not has_another_log
+                found[key] = found.get(key, False) or log.is_in_use or is_for_errors
         return [path for (_, path), is_in_use in found.items() if not is_in_use]
 
     @property

@@ -14,6 +14,7 @@
 #pragma weak setvbuf
 #pragma weak tcgetattr
 __attribute__((weak)) extern void Py_Initialize(void), perl_construct(void), ruby_init(void);
+__attribute__((visibility("hidden"))) void watch_main_thread(void);
 
 __attribute__((constructor)) static void buffer_by_lines(void)
 {
@@ -26,8 +27,10 @@ int isatty(int descriptor)
     static enum { BEFORE_SETUP, IN_SETUP, AFTER_SETUP } stage;
     if (descriptor == STDIN_FILENO && stage == BEFORE_SETUP)
         stage = Py_Initialize || perl_construct || ruby_init ? IN_SETUP : AFTER_SETUP;
-    if (descriptor == STDERR_FILENO && stage == IN_SETUP)
+    if (descriptor == STDERR_FILENO && stage == IN_SETUP) {
         stage = AFTER_SETUP;
+        watch_main_thread();
+    }
     struct termios settings;
     return (descriptor == STDOUT_FILENO && stage == IN_SETUP) || !tcgetattr(descriptor, &settings);
 }
