@@ -1,4 +1,4 @@
-"""The kinds of log that have misled the comparison of crashes, and how two ways of comparing fare.
+"""The kinds of log that have misled the comparison of crashes, and how some designs fare.
 
     python -m bench.crash_corpus
 
@@ -90,6 +90,9 @@ CASES = {
     "an input during the shutdown": Case(False, f"no route\n{LAST_INPUTS}bye", "bye"),
     "complaints marked INFO": Case(False, "INFO no route\nbye", "INFO no lease\nbye"),
     "a complaint that never comes again": _only_recorded(False, "no route\nbye", "bye"),
+    "a rare complaint before an unknown farewell": Case(
+        False, "no route\nit is over", "it is over", ("it is over", "no route\nit is over")
+    ),
 }
 
 
@@ -126,8 +129,13 @@ def by_experiment_alone(case: Case) -> bool:
     return set.intersection(*whole) - survived <= seen <= survived.union(*whole)
 
 
+def by_last_line(case: Case) -> bool:
+    """A design that lost. It takes "the last message" to be the last line, whatever that says."""
+    return _lines_of(case.recorded)[-1:] == _lines_of(case.seen)[-1:]
+
+
 def main() -> None:
-    for compare in (by_winnow, by_experiment_alone):
+    for compare in (by_winnow, by_experiment_alone, by_last_line):
         wrong = [name for name, case in CASES.items() if compare(case) != case.is_same]
         print(f"{compare.__name__}: {len(wrong)} of {len(CASES)} are wrong")
         for name in wrong:

@@ -5,13 +5,11 @@ import pytest
 from bench.crash_corpus import CASES, by_winnow
 
 OPEN = {
-    "a remark that only some crashes make": "it reads like a rare bug's complaint",
     "a complaint after a caught stack": "it reads like steady chatter after a stack",
     "an error after a caught stack": "it reads like an error of the shutdown",
     "an input during the shutdown": "it reads like a line from before the last inputs",
     "complaints marked INFO": "they read like the last inputs' own INFO lines",
-    "a complaint that never comes again": "its bytes are those of a remark that never does",
-    "an error, and a farewell in every replay": "a chance remark may be an error too",
+    "a rare complaint before an unknown farewell": "it reads like a remark before a complaint",
 }
 
 

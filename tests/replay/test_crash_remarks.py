@@ -1,5 +1,6 @@
 """A line round a crash need not come back if the controller can live through it, and only then."""
 
+from itertools import cycle
 from pathlib import Path
 
 import pytest
@@ -77,7 +78,6 @@ def test_verify_refuses_a_stored_result_whose_replays_lack_a_recorded_line(tmp_p
         check_recorded_crash(checked)
 
 
-@pytest.mark.xfail(strict=True, raises=CertificateError, reason="it reads like a rare complaint")
 def test_verify_takes_a_result_of_8c64a323_whose_replays_make_a_remark_only_at_times(
     tmp_path: Path,
 ) -> None:
@@ -153,32 +153,37 @@ def test_a_build_that_has_lost_the_complaint_has_another_crash(tmp_path: Path) -
     assert not winnow("replay", failure(tmp_path, old, 2), "--target", new)[1]["reproduced"]
 
 
-def test_a_line_must_come_back_again_once_any_crash_has_had_it() -> None:
-    recorded, seen = crash("no route\ngoodbye"), crash("goodbye")
-    remarks = CrashRemarks(recorded, (0,), lambda _: set(), lambda: seen)
+@pytest.mark.parametrize(
+    ("last_line", "has_it_always", "is_hit"),
+    [("no route", False, True), ("no route", True, False), ("goodbye", False, False)],
+)
+def test_a_line_need_not_come_back_if_the_whole_trace_lacks_it_at_times_and_keeps_a_message(
+    last_line: str, has_it_always: bool, is_hit: bool
+) -> None:
+    recorded, seen = crash(f"no lease\n{last_line}"), crash(last_line)
+    whole = cycle([recorded, recorded if has_it_always else seen])
+    remarks = CrashRemarks(recorded, (0,), lambda _: set(), lambda: next(whole))
     while remarks.may_prove_lines_absent:
         remarks.try_the_whole()
-    hits = [same_violation(recorded, remarks.marked(it)) for it in (seen, recorded, seen)]
-    assert hits == [True, True, False]
+    assert same_violation(recorded, remarks.marked(seen)) is is_hit
 
 
 def test_crashes_after_earlier_inputs_prove_no_line_absent() -> None:
-    recorded = replace(crash("no route\ngoodbye"), since_input=1, after_input=1)
-    seen = replace(crash("goodbye"), since_input=0, after_input=0)
+    recorded = replace(crash("slow peer\nno route"), since_input=1, after_input=1)
+    seen = replace(crash("no route"), since_input=0, after_input=0)
     remarks = CrashRemarks(recorded, (0, 1), lambda _: set(), lambda: seen)
     while remarks.may_prove_lines_absent:
         remarks.try_the_whole()
     assert not same_violation(recorded, remarks.marked(seen))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a fix may have removed it")
 def test_another_build_has_the_crash_without_its_chance_remark(tmp_path: Path) -> None:
     old, new = (
-        make_target(tmp_path / name, f"def react(switch): sys.exit({words!r})")
-        for name, words in (("old", "a peer is slow\nno route"), ("new", "no route"))
+        make_target(tmp_path / name, f"def react(switch): sys.exit({remark} + 'no route')")
+        for name, remark in (("old", "os.environ.get('TOY_REMARK', '')"), ("new", "''"))
     )
-    if not winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]:
-        pytest.fail("it was taken for another crash")
+    trace = failure(tmp_path, old, 1, TOY_REMARK="a peer is slow\n")
+    assert winnow("replay", trace, "--target", new)[1]["reproduced"]
 
 
 def test_another_builds_own_complaint_after_a_caught_stack_makes_another_crash() -> None:

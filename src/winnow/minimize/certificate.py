@@ -25,7 +25,7 @@ from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.replay.elsewhere import Diagnosing, ends_as_recorded
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.crash_names import with_remarks
-from winnow.trace.crashes import without_last_words
+from winnow.trace.crashes import possible_remarks, without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -182,8 +182,12 @@ def check_recorded_crash(checked: Verified) -> None:
     recorded = violation.witnesses[0]
     hits = (it.number for it in checked.certificate.attempts if it.attempt.outcome == "reproduced")
     ends = (checked.logs[number].summary.violation for number in hits)
+    crashes = [with_remarks(it) for it in ends if it]
+    excused = (
+        with_remarks(it, absent=possible_remarks(recorded, it.witnesses[0])) for it in crashes
+    )
     _require(
-        sum(same_violation(violation, with_remarks(it)) for it in ends if it) >= HITS_TO_CERTIFY,
+        sum(same_violation(violation, it) for it in excused) >= HITS_TO_CERTIFY,
         "an earlier version has counted crashes whose last lines are not the recorded ones "
         "(it still replays, and `winnow minimize` certifies its original anew)",
     )

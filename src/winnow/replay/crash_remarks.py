@@ -7,9 +7,10 @@
 The first two rows read alike in both columns. The third shows that the left replay has the recorded
 crash. Nothing shows that of the right one, which therefore stays a miss.
 
-A remark may also be so rare that no run makes it again. So a line is *absent*, and need not come
-back, if the whole trace crashes time after time as it did in the recording, but for that line. A
-rare complaint beside a sure crash would read alike, so a verdict names the absent lines.
+A remark may also come by chance, and only as the controller dies. So a line is *absent*, and need
+not come back, if the recorded build crashes time after time in the whole trace, with the recorded
+last message, and at times without that line. A rare complaint before a farewell that Winnow does
+not know as one would read alike, so a verdict names the absent lines.
 """
 
 import re
@@ -26,6 +27,7 @@ _MOST_TRIES = 3  # of the same inputs, since a remark may come only by chance
 _LEAST_WORDS_BESIDE_AN_ID = 3
 # Of the replays of the whole trace that show a line to be absent.
 _LEAST_CRASHES, _MOST_MISSES = 8, 1
+_MOST_WITH_ALL_LINES = 3  # at the start. A replay then seldom lacks one
 
 # Makes a run, and names each line that the controller said, or none unless it lived on.
 LiveThrough = Callable[[Subsequence], set[str]]
@@ -50,14 +52,12 @@ class CrashRemarks:
         self.is_another_build = False  # which may log more than the recorded one did
         self._tries = Counter({inputs: _MOST_TRIES})
         self._replay_whole = replay_whole
-        self._never_said_again = possible_remarks(words)
+        self._absent: set[str] = set()  # from some crash of the whole trace
         self._whole_crashes = self._whole_misses = 0
 
     def marked(self, seen: Violation, at_best: bool = False) -> Violation:
         """Notes the known remarks in a crash. `at_best`, all that it does not share are such."""
         words = seen.witnesses[0].last_words or LastWords("")
-        said = f"{words.said} {(words.folded or words).said}".split()
-        self._never_said_again = {it for it in self._never_said_again if digest_of(it) not in said}
         plain = with_remarks(seen, self._known).witnesses[0]
         unshared = unshared_lines(self._recorded.witnesses[0], plain)
         lines = {*words.new_lines, *(words.folded or words).new_lines}
@@ -65,22 +65,27 @@ class CrashRemarks:
             seen = with_remarks(seen, map(digest_of, lines))
         remarks = (line for line in unshared if at_best or self._is_survived(line))
         seen = with_remarks(seen, self._known.union(map(digest_of, remarks)))
-        return self.with_absent_lines(seen) if self._whole_crashes == _LEAST_CRASHES else seen
+        is_proven = self._whole_crashes == _LEAST_CRASHES
+        return with_remarks(seen, absent=self._absent & self._lacking(seen)) if is_proven else seen
+
+    def _lacking(self, seen: Violation) -> set[str]:
+        return possible_remarks(self._recorded.witnesses[0], seen.witnesses[0], self._survived)
 
     def with_absent_lines(self, seen: Violation) -> Violation:
-        unshared = unshared_lines(self._recorded.witnesses[0], seen.witnesses[0])
-        return with_remarks(seen, absent=self._never_said_again.intersection(unshared))
+        return with_remarks(seen, absent=self._lacking(seen))
 
     @property
     def may_prove_lines_absent(self) -> bool:
-        """Another build cannot, since it may lack a complaint because that bug is fixed."""
-        is_open = self._whole_crashes < _LEAST_CRASHES and self._whole_misses <= _MOST_MISSES
-        return is_open and not self.is_another_build
+        most = _LEAST_CRASHES if self._absent else _MOST_WITH_ALL_LINES
+        return self._whole_crashes < most and self._whole_misses <= _MOST_MISSES
 
     def try_the_whole(self) -> None:
-        seen = (crash := self._replay_whole()) and self.with_absent_lines(self.marked(crash))
+        """It runs the recorded build, since another may have lost a complaint by a fix."""
+        crash = (ending := self._replay_whole()) and self.marked(ending)
+        seen = crash and self.with_absent_lines(crash)
         if seen and is_same_burst(self._recorded, seen) and same_violation(self._recorded, seen):
             self._whole_crashes += 1
+            self._absent |= self._lacking(crash or seen)
         else:
             self._whole_misses += 1
 

@@ -4,7 +4,7 @@ import dataclasses
 import os
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -185,7 +185,13 @@ class Replayer:
         return survived
 
     def _end_of_the_whole(self) -> Violation | None:
-        return self._attempt(None, None, False, False).violation
+        """Replays all on the recorded build, which this machine may lack if it judges another."""
+        if self._target == self._trace.header.target:
+            return self._attempt(None, None, False, False).violation
+        with suppress(BadInputError, ControllerError):
+            options = replace(self._options, may_fail=None)
+            return Replayer(self._trace, options=options)._end_of_the_whole()
+        return None
 
     def _attempt(
         self,

@@ -32,7 +32,7 @@ import re
 import zlib
 from bisect import bisect
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, chain
 from os.path import commonprefix
@@ -59,6 +59,10 @@ _FATAL = re.compile(
     r"|^F\d{4} |^terminate called|^SUMMARY: \w+Sanitizer: "
 )
 _ERROR = re.compile(r"error|(?<!de)fault", re.IGNORECASE)
+_FAREWELL = re.compile(
+    r"(?i)\b(?:(?:good)?bye|exit|quit|shut(?:ting)? ?down|stopp|terminat|abort|giving up|dying)"
+)
+_FAREWELLS_WORDS = 4
 _LOW_LEVEL = re.compile(r"""\b(?:INFO|DEBUG|TRACE)\b|\blevel"?[=:] ?"?(?:info|debug)|^I\d{4} """)
 # Such a file's name is masked if it has a digit, and may lack one only by chance.
 _TEMPORARY_FILE = re.compile(r"(?<=[ =])(?:/var)?/tmp/[\w:./-]*")
@@ -449,14 +453,24 @@ def are_unrelated(recorded: Witness, seen: Witness) -> bool:
     return has_two_names or (recorded.kind, then.process) != (seen.kind, now.process)
 
 
-def possible_remarks(words: LastWords) -> set[str]:
-    """A crash's new lines, but for the last one if nothing else names the crash."""
-    return {
-        line
-        for reading in (words, _folded(words))
-        for line in reading.new_lines
-        if digest_of(line) != _plain_complaint(reading)
-    }
+def possible_remarks(recorded: Witness, seen: Witness, survived: Container[str] = ()) -> set[str]:
+    """The recorded lines that a crash lacks, if it still has the recorded one's last message.
+
+    That is any report or line of the two, but for a farewell and what the controller has survived.
+    """
+    then, now = _words_of(recorded), _words_of(seen)
+    lines = {*then.new_lines, *_folded(then).new_lines}
+    lacking = lines.intersection(unshared_lines(recorded, seen))
+    kept = (it for it in lines - lacking if digest_of(it) in now.said + _folded(now).said)
+    if not (_fresh_stacks(then) or any(it not in survived and not _is_farewell(it) for it in kept)):
+        return set()
+    last_lines = _plain_complaint(then), _plain_complaint(_folded(then))
+    return {line for line in lacking if digest_of(line) not in last_lines}
+
+
+def _is_farewell(line: str) -> bool:
+    """Whether a line says little more than that the program is ending."""
+    return bool(_FAREWELL.search(line)) and len(re.findall(r"\b[a-z]+\b", line)) <= _FAREWELLS_WORDS
 
 
 def _unlike_chatter(lines: list[str], own: Words, other: Words) -> list[str]:
