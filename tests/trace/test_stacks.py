@@ -23,7 +23,7 @@ from winnow.trace.sameness import (
     may_be_same_crash,
     same_violation,
 )
-from winnow.trace.stacks import Frame, Stack
+from winnow.trace.stacks import CallStack, StackFrame
 from winnow.trace.violation import Violation
 
 # Its arguments are a bug, what its handler does, and a number that changes the stack's depth.
@@ -252,8 +252,8 @@ def test_the_death_of_a_supervisors_child_is_a_crash(
 
 
 def segfault(*functions: str, checksum: str = "old") -> Violation:
-    frames = tuple(Frame(it, "ctl", checksum, len(it)) for it in functions)
-    return crash_violation(0, -11, [], stack=Stack(frames))
+    frames = tuple(StackFrame(it, "ctl", checksum, len(it)) for it in functions)
+    return crash_violation(0, -11, [], stack=CallStack(frames))
 
 
 def test_a_stored_crash_with_no_stack_goes_by_what_its_log_has_named() -> None:

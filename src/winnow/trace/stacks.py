@@ -22,7 +22,7 @@ TOP_FRAMES = 3
 BAD_INSTRUCTIONS = signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE
 
 
-class Frame(Struct, frozen=True, array_like=True):
+class StackFrame(Struct, frozen=True, array_like=True):
     function: str  # "" in a stripped file
     file: str  # the name of the program or library, without its folder
     checksum: str  # of that file; "" for code that was made at run time
@@ -32,13 +32,13 @@ class Frame(Struct, frozen=True, array_like=True):
         return self.function or (f"{self.file}+{self.offset:#x}" if self.file else "generated code")
 
 
-class Stack(Struct, frozen=True, omit_defaults=True):
-    frames: tuple[Frame, ...] = ()  # the program's own, the innermost first
+class CallStack(Struct, frozen=True, omit_defaults=True):
+    frames: tuple[StackFrame, ...] = ()  # the program's own, the innermost first
     is_overflow: bool = False  # then they are the frames that repeat, in the order of their names
     doubt: str = ""  # why there are none
 
     @property
-    def top(self) -> list[Frame]:
+    def top(self) -> list[StackFrame]:
         """One frame for each of the first functions, however often that calls itself."""
         firsts = {str(frame): frame for frame in reversed(self.frames)}
         return sorted(firsts.values(), key=self.frames.index)[:TOP_FRAMES]
@@ -58,7 +58,7 @@ class Stack(Struct, frozen=True, omit_defaults=True):
 Likeness = Literal["same", "similar", "another", "cannot tell"]
 
 
-def compare_stacks(one: Stack | None, other: Stack | None) -> Likeness:
+def compare_stacks(one: CallStack | None, other: CallStack | None) -> Likeness:
     if not (one and one.frames and other and other.frames):
         return "cannot tell"
     if one.is_overflow != other.is_overflow:
@@ -80,7 +80,7 @@ def compare_stacks(one: Stack | None, other: Stack | None) -> Likeness:
     return "cannot tell" if None in answers else "same"
 
 
-def _is_one_function(one: Frame, other: Frame) -> bool | None:
+def _is_one_function(one: StackFrame, other: StackFrame) -> bool | None:
     """None if that cannot be told, as of two builds that were both stripped."""
     if one.function and other.function:
         return one.function == other.function
@@ -89,7 +89,7 @@ def _is_one_function(one: Frame, other: Frame) -> bool | None:
     return None
 
 
-def _is_among(frame: Frame, frames: tuple[Frame, ...]) -> bool | None:
+def _is_among(frame: StackFrame, frames: tuple[StackFrame, ...]) -> bool | None:
     answers = [_is_one_function(frame, each) for each in frames if each.file == frame.file]
     answers += [True for each in frames if frame.function and each.function == frame.function]
     return True if True in answers else None if None in answers else False

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.stacks import Stack
+from winnow.trace.stacks import CallStack
 from winnow.trace.targets.target import AT_ONCE, HITLESS
 
 # The kinds of witness whose place is made of the controller's own words, which may be random.
@@ -44,7 +44,7 @@ class LastWords(Words, frozen=True, omit_defaults=True):
     # A hash of each line that the controller is known to live through. An earlier version has None.
     remarks: str | None = None
     absent: tuple[str, ...] = ()  # the recorded lines among those that merely never came back
-    stack: Stack | None = None  # if it died of a fault. An earlier version read none
+    stack: CallStack | None = None  # if it died of a fault. An earlier version read none
     assertion: str = ""  # then the line, masked, in which it said that one had failed
     # The function of Python's in which a fault came. A stored trace may name one of any language.
     interrupted: str = ""

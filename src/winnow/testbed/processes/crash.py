@@ -19,7 +19,7 @@ from winnow.trace.crashes import (
     read_crash,
     with_details,
 )
-from winnow.trace.stacks import BAD_INSTRUCTIONS, Stack
+from winnow.trace.stacks import BAD_INSTRUCTIONS, CallStack
 from winnow.trace.violation import Violation, Witness
 
 _LONGEST_NAME = 200
@@ -35,7 +35,7 @@ def crash_violation(
     process: str = "",
     stale_lines: int = 0,
     pattern: str = "",
-    stack: Stack | None = None,
+    stack: CallStack | None = None,
 ) -> Violation:
     """Makes the `crash` violation for a process that ended, from its status, stack and log.
 

@@ -24,7 +24,7 @@ from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
-from winnow.trace.stacks import Stack
+from winnow.trace.stacks import CallStack
 
 _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
@@ -125,7 +125,7 @@ class Process:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
 
     @property
-    def stack(self) -> Stack | None:
+    def stack(self) -> CallStack | None:
         """That of the fault with which the command has ended, if it has ended with one."""
         deaths = self.deaths.all[:: 1 if self.ends_with_any_death else -1]
         return next((it.stack for it in deaths if it.status == self.exit_status), None)

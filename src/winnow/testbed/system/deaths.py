@@ -15,16 +15,16 @@ from typing import NamedTuple
 
 import msgspec
 
-from winnow.trace.stacks import Stack
+from winnow.trace.stacks import CallStack
 
 # If this is set to 1, no watcher is started, so that a debugger can attach from outside.
 UNWATCHED_VARIABLE = "WINNOW_UNWATCHED"
-UNREAD = Stack(doubt="Winnow could not read its stack")
+UNREAD = CallStack(doubt="Winnow could not read its stack")
 
 
 class Death(NamedTuple):
     status: int  # negative for a signal; otherwise the fault's handler has exited with it
-    stack: Stack
+    stack: CallStack
 
 
 class Deaths:
@@ -32,7 +32,7 @@ class Deaths:
 
     def __init__(self) -> None:
         self._statuses: dict[int, int] = {}  # by the process's id, as are the stacks
-        self._stacks: dict[int, Stack] = {}
+        self._stacks: dict[int, CallStack] = {}
         self.dying: list[int] = []  # the processes that nobody has waited for yet
 
     def feed(self, line: bytes) -> None:
@@ -42,7 +42,7 @@ class Deaths:
                 self.dying.append(int(pid))
             case [b"stack", pid, found]:
                 with suppress(msgspec.DecodeError):
-                    self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=Stack))
+                    self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=CallStack))
 
     @property
     def all(self) -> list[Death]:

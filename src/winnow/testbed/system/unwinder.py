@@ -1,7 +1,7 @@
 """Reads the stack of a thread that is stopped at its death, with elfutils' libdw.
 
 clock/native/deaths.c runs this file as a program, with only the standard library. Its standard
-input is the process's memory, and its argument has the thread's registers. It prints a `Stack` (see
+input is the process's memory, and its argument has the thread's registers. It prints a `CallStack` (see
 trace/stacks.py) as JSON, or nothing if the process is exiting long after a fault that it survived.
 
 No separate file of symbols is read, so that a crash has the same name on every machine.
@@ -86,7 +86,7 @@ class _Process:
         return addresses
 
     def frame_at(self, address: int) -> tuple[str, str, str, int]:
-        """A `Frame`. Code that was made at run time has no file, and no lasting address."""
+        """A `StackFrame`. Code that was made at run time has no file, and no lasting address."""
         if not (file := self.file_at(address)) or not file.module:
             return "", "", "", 0
         offset, symbol = c_uint64(), (c_uint64 * 3)()  # its size comes last
