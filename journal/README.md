@@ -45,6 +45,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [Finding a crash's noise by experiment](finding-a-crashs-noise.md)
 - [Comparing crashes, by one corpus](comparing-crashes.md)
+- [A crash is read from its process](a-crash-is-read-from-its-process.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
 - [Stronger faults](stronger-faults.md)
 - [A first try on Redis](a-first-try-on-redis.md)

@@ -33,7 +33,7 @@
   tasks:
     - name: Install system packages
       ansible.builtin.apt:
-        name: "{{ ['python3-venv'] + (['bubblewrap', 'iproute2', 'util-linux'] if 'worker' in roles_here else []) }}"
+        name: "{{ ['python3-venv'] + (['bubblewrap', 'iproute2', 'libdw1', 'util-linux'] if 'worker' in roles_here else []) }}"
         install_recommends: false
         cache_valid_time: 86400
 

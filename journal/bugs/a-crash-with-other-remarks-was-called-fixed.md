@@ -25,3 +25,5 @@ With 26 replays each, only 113 and 80 of the last two passed.
 **What is left.** A crash that has both changed its remark and become rarer passes, as any rarer bug may. And only the result's crashes are counted. An independent attempt to break the fix moved a crash to other hash seeds as well, and that build passed. To count in every trace would close that. But the bug is often rare with other seeds, and an original is slow and meets other crashes, so it would cost true fixes. There was no time to measure how many. `test_a_crash_that_has_changed_both_its_remark_and_its_seeds_is_not_fixed` is expected to fail.
 
 **Test.** `tests/fixes/test_similar_crashes.py`. It also has the cases of `test_a_crash_of_both_builds_is_another_bug_only_if_it_has_words_of_its_own`, at 99% and 20 times each. That test counted a real controller's runs in threes, so its verdict hung on how many runs a check had made.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

@@ -13,3 +13,5 @@
 **Cost.** A correct controller gets no verdict if it ships a log that it opens only to write an error. So its true fix is inconclusive, as an independent attempt to break this fix showed. One run cannot tell that from a leftover, and the fix stays because a false "fixed" is worse. `touch` in `prepare` vouches for the file, and a log that has moved away from such a file still goes unnoticed.
 
 **Test.** `test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_it`, `test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used`.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

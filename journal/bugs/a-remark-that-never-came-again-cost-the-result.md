@@ -28,3 +28,5 @@ Three cures for the first case were then tried on the corpus, with these two cas
 `winnow verify` can make no runs, so only the last two could help it with a result of 8c64a323. It goes on refusing one whose replays mostly lack a recorded line.
 
 **Test.** `test_a_crash_comes_back_without_a_remark_that_is_never_made_again` and the three after it, and `tests/replay/test_crash_corpus.py`. `test_verify_takes_a_result_of_8c64a323_whose_replays_make_a_remark_only_at_times` is expected to fail.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

@@ -9,3 +9,5 @@
 **Why it stays.** Without the number, all of a method's lambdas, and the `run` of all of a class's anonymous classes, would be one function. A search could then certify another bug, which is worse than a check that cannot tell. Dropping it only between different builds was not built, for lack of time.
 
 **Test.** `test_an_exception_in_a_lambda_that_javac_has_renumbered_is_the_same_crash`, which is expected to fail.
+
+**Later.** Names are now compared without the lambda's number.

@@ -15,3 +15,5 @@ In the first form one shared function was enough. An independent attempt to brea
 **Cost, and what is left.** Two segfaults are one if both are in functions of one recursion that is deeper than their handler prints, as they were at 8c64a323. A segfault of an overflow that comes now in a helper and now in the cycle is still two crashes. A handler that prints less than about one and a half turns of the cycle shows no recursion. The list of bugs can give an overflow an entry for each name, and a stored recording has noted no functions.
 
 **Test.** `test_a_stack_overflow_is_known_by_its_recursion_wherever_in_that_it_comes` and the tests after it.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

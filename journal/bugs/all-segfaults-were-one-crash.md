@@ -15,3 +15,5 @@ That keeps a true fix from passing beside an unrelated segfault. To drop the rul
 **Cost, and what is left.** Damaged memory that crashes in another function each time now comes back less often, unless the target has a `crash_name`. Segfaults that log no names, and aborts with only `faulthandler`'s stack, still count as one, and the list of bugs still gives two such crashes one entry.
 
 **Test.** `tests/trace/test_signal_dumps.py`. `test_the_true_fix_of_a_segfault_passes_beside_one_in_another_function` is expected to fail.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

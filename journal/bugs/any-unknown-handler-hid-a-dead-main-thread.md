@@ -17,3 +17,5 @@
 **Still open.** The same death passes if the error's bases have no such source, or if an assignment names the handler's class. Two other signs were rejected on paper. A main thread that waits for ever also waits so in a correct `Queue.get()`. And an audit hook from the preloaded library would see the death for sure, but would run in every Python controller at each audited call.
 
 **Test.** `tests/testbed/judging/test_lineage.py`, and the last ten cases of `test_a_run_does_not_pass_if_another_thread_serves_on_after_the_main_one_has_died`.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

@@ -9,3 +9,5 @@
 **Fix.** None, for lack of time. What is left to try is the first named frame below the handler's.
 
 **Test.** `test_segfaults_in_two_functions_are_two_crashes_though_glog_names_no_pc` in `tests/trace/test_signal_dumps.py`, which is expected to fail.
+
+**Later.** [A crash is read from its process](../a-crash-is-read-from-its-process.md) has what was done about the rest.

@@ -1,8 +1,9 @@
 """Reads the stack of a thread that is stopped at its death, with elfutils' libdw.
 
 clock/native/deaths.c runs this file as a program, with only the standard library. Its standard
-input is the process's memory, and its argument has the thread's registers. It prints a `CallStack` (see
-trace/stacks.py) as JSON, or nothing if the process is exiting long after a fault that it survived.
+input is the process's memory, and its argument has the thread's registers. It prints a
+`CallStack` (see trace/stacks.py) as JSON, or nothing if the process is exiting after a fault that
+it has survived.
 
 No separate file of symbols is read, so that a crash has the same name on every machine.
 """

@@ -1,0 +1,56 @@
+# A crash is read from its process
+
+**The problem.** A crash was known by its log. Each handler prints a stack in its own form, and many print none. So two segfaults were one crash under glog, libunwind and FRR, FRR's list of its memory split one assertion into many, and the death of a supervisor's child went unseen. Each cure was one more parser.
+
+## Who sees the death
+
+| Design | Why it lost or won |
+|---|---|
+| Core files | `core_pattern` belongs to the machine, and takes root to change. Not built |
+| A handler in the preloaded library | It misses static programs, must hide from programs that ask for their handlers, and has no stack to run on after an overflow. Not built |
+| The timekeeper in real time too | Its filter needs a tracer for ever, so `gdb` and `strace` could not run at all. Not built |
+| **The timekeeper where it traces anyway, and a watcher elsewhere** | Both run `deaths.c`. The watcher has no filter, and lets go of debuggers and sanitized programs |
+
+The tracer holds the dying thread, and starts `unwinder.py`, which calls libdw through ctypes. So the timekeeper stays a static program, and a machine without libdw still runs, and says that it cannot tell.
+
+**What failed on the way.**
+
+- The unwinder died at once in skipped time. It had inherited the timekeeper's trap on the processor's counter.
+- At first the tracer waited for the unwinder. That stops all traced processes, and Winnow with them. Now only the dying process is held, and Winnow gives no input until it has gone.
+- A handler that ends with `kill(getpid(), …)` gives the signal to another thread, as glog's does. So the registers of the caught fault are kept.
+
+**Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. An ignored signal now ends a timed `epoll_wait` with EINTR there, as a pause always did.
+
+## What names a crash
+
+Three functions, as in ClusterFuzz. One function was the rule before, but a stripped program's first named frame is often its dispatcher. Within one build the instruction counts too, since `-O2` puts many functions into one. An abort also needs its assertion or its last lines, because an interpreter aborts from one place for every complaint. The function that `faulthandler` prints is still read for the same reason.
+
+The signal tells of an overflow, by its address beside the stack pointer. That ended the guess from a printed stack, which took a deep walk for one. A `StackOverflowError` is an exception, so its recursion is still read from its log.
+
+## A deliberate exit
+
+The aim was to know it by its status and last message, and to delete the runs that find remarks. On the 34 logs that `bench/crash_corpus.py` had:
+
+| | False hits | False misses |
+|---|---|---|
+| 984b4db8 | 6 | 1 |
+| The last line alone (`by_last_line`) | 12 | 5 |
+| **The last message, with the runs** | 4 | 0 |
+
+The last line is often a farewell, so the runs stay. What changed is the rule for a line that is absent. It is excused if the crash keeps a message of the recording's that is no farewell and was never survived, though some crashes still have the line. Those runs are now made on the recorded build, and `winnow verify` applies the rule to results of 8c64a323 without runs.
+
+A farewell is known by a short list of words, and the corpus says "bye", so the two hits that were mended flatter that list. The cure has a twin, which 984b4db8 had right and which is now the corpus's 35th case: one trace brings two bugs by chance, and both end with a farewell that is not on the list.
+
+## The check of a fix
+
+A crash on the new build is shown to be another by its process, status, `crash_name`, stack or uncaught exception. Only the rest needs [the count](bugs/a-crash-with-other-remarks-was-called-fixed.md), which is now made in every trace that has such a crash. That costs a true fix its verdict if another exit with the same last line comes only where the bug itself does not.
+
+## Python's main thread
+
+An audit hook in the preloaded library hears of each uncaught exception, and leaves a named mapping for Winnow to find. That replaced 170 lines that read `except` clauses and classes from the source, and it also sees a death whose `sys.excepthook` prints no traceback. Without the hook, a traceback from the main program leaves the run with no verdict while other threads live.
+
+## A silent log
+
+A log that is only for errors and one that has moved look alike. So if a log has had no line, the other text files that the run has written in its folder are searched too. A forbidden line there costs the verdict. All that an image writes lies in that folder, so its shipped log now counts. A log that has moved to syslog, or out of the run's folder, is still not found.
+
+**Tests.** `tests/trace/test_stacks.py`, `tests/fixes/test_similar_crashes.py`, `tests/replay/test_crash_remarks.py`.
