@@ -14,7 +14,8 @@ Independent checks of 984b4db8 found runs that passed or failed for a reason tha
 
 Winnow must know the callee's protocol before it answers the caller, and whether the caller shows a certificate before it ends the callee's handshake. So it reads the callee's answer a record at a time, and stops once the choice is known.
 A callee that puts all of its answer into one record leaves no place to stop at. Winnow then shows the caller's certificate. If that was asked for and the caller has none, the run has no verdict. No test has such a callee, since OpenSSL sends a record for each message.
-The ciphers of TLS 1.3, the groups and the signature algorithms are still Winnow's own, since `ssl` cannot set them. Two ends that share none of one of those are not told apart from a correct pair.
+`ssl` cannot set the ciphers of TLS 1.3, and can set only one curve. So Winnow offers the caller's first curve if that lacks X25519, and a run has no verdict if the callee chooses a cipher or a group that the caller did not offer.
+The signature algorithms are still Winnow's own. Two ends that share none are not told apart from a correct pair.
 
 ## Shared networks
 

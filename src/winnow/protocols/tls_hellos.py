@@ -11,7 +11,7 @@ from typing import NamedTuple
 CHANGE_OF_CIPHER, HANDSHAKE, ENCRYPTED = b"\x14", b"\x16", b"\x17"
 TLS_1_0, TLS_1_3 = 0x0301, 0x0304
 
-_SERVER_NAME, _ALPN, _VERSIONS = 0, 16, 43
+_SERVER_NAME, _GROUPS, _ALPN, _VERSIONS, _KEY_SHARE = 0, 10, 16, 43, 51
 _RECORD_HEAD_BYTES, _BYTES_BEFORE_THE_VERSION, _RANDOM_BYTES = 5, 9, 32
 _ASKS_TO_RETRY = sha256(b"HelloRetryRequest").digest()
 _HOST_NAME = re.compile(rb"(?:[\w-]{1,63}(?:\.|\Z))+")
@@ -22,12 +22,15 @@ class ClientHello(NamedTuple):
     protocols: tuple[str, ...]  # by ALPN
     versions: tuple[int, ...]
     ciphers: tuple[int, ...]
+    groups: tuple[int, ...]  # for the exchange of keys
 
 
 class ServerHello(NamedTuple):
     version: int
     protocol: str  # by ALPN. TLS 1.3 names it only later, in its first encrypted record
     asks_to_retry: bool
+    cipher: int
+    group: int  # 0 before TLS 1.3
 
 
 def first_record(start: bytes) -> bytes | None:
@@ -51,18 +54,20 @@ def read_client_hello(record: bytes) -> ClientHello:
         _protocols(extensions),
         tuple(each for each in versions if TLS_1_0 <= each <= TLS_1_3),
         _numbers(ciphers),
+        _numbers(extensions.get(_GROUPS, b"")[2:]),
     )
 
 
 def read_server_hello(record: bytes) -> ServerHello:
     hello = BytesIO(record[_BYTES_BEFORE_THE_VERSION:])
     version, random = hello.read(2), hello.read(_RANDOM_BYTES)
-    _session, _cipher_and_compression = _field(hello, 1), hello.read(3)
+    _session, cipher, _compression = _field(hello, 1), int.from_bytes(hello.read(2)), hello.read(1)
     # A greeting with no extensions may share its record with the next message.
     size_bytes = int.from_bytes(record[_RECORD_HEAD_BYTES + 1 : _BYTES_BEFORE_THE_VERSION])
     extensions = _extensions(hello) if hello.tell() < size_bytes else {}
     chosen = int.from_bytes(extensions.get(_VERSIONS, version))
-    return ServerHello(chosen, "".join(_protocols(extensions)), random == _ASKS_TO_RETRY)
+    protocol, group = "".join(_protocols(extensions)), extensions.get(_KEY_SHARE, b"")[:2]
+    return ServerHello(chosen, protocol, random == _ASKS_TO_RETRY, cipher, int.from_bytes(group))
 
 
 def _extensions(hello: BytesIO) -> dict[int, bytes]:

@@ -703,6 +703,10 @@ def _speaks(*protocols: str) -> str:
     return f"context.set_alpn_protocols({protocols})"
 
 
+def _on_curve(name: str) -> str:
+    return f"context.set_ecdh_curve('{name}')"
+
+
 def _uses(cipher: str) -> str:
     return f"{_AT_MOST_1_2}; context.set_ciphers('{cipher}')"
 
@@ -717,8 +721,13 @@ def _uses(cipher: str) -> str:
         (_AT_MOST_1_2, "context.minimum_version = ssl.TLSVersion.TLSv1_3", "refused"),
         (_uses("ECDHE+AESGCM"), _uses("ECDHE+CHACHA20"), "refused"),
         (_AT_MOST_1_2, "context.verify_mode = ssl.CERT_OPTIONAL", "TLSv1.2/None"),
+        (_on_curve("secp384r1"), "pass", "TLSv1.3/None"),
+        (_on_curve("secp384r1"), _on_curve("prime256v1"), "refused"),
     ],
-    ids=["no ALPN", "second offer", "TLS 1.2", "retry", "versions", "ciphers", "no certificate"],
+    ids=[
+        *("no ALPN", "second offer", "TLS 1.2", "retry", "versions", "ciphers", "no certificate"),
+        *("a rare curve", "curves"),
+    ],
 )
 def test_a_caller_over_tls_gets_the_callees_own_choice_or_refusal(
     tmp_path: Path, caller: str, callee: str, agreed: str

@@ -13,6 +13,7 @@ source ports, until it has gone in as many ways as the router's routes have next
 from collections.abc import Mapping
 from functools import lru_cache
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
+from time import thread_time
 
 from winnow.fabric.frame import Frame
 from winnow.fabric.routing import Copies, addressee_of
@@ -30,6 +31,7 @@ _HOSTS_FRAME_BYTES = 60
 class Probes:
     def __init__(self, cables: Cables, kernels: Mapping[int, RouterKernel], wiring: Wiring) -> None:
         self._cables, self._kernels, self._wiring = cables, kernels, wiring
+        self.took_s = 0.0  # of CPU time. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
         """The different things that this router does with the flows of a frame. It is a host's own,
@@ -38,7 +40,7 @@ class Probes:
         kernel, probe = self._kernels[switch], frame.original
         if len(probe) == _HOSTS_FRAME_BYTES:
             probe = self._from_a_host((switch, in_port), probe)
-        addresses = {_outermost(probe).dest}
+        addresses, began_s = {_outermost(probe).dest}, thread_time()
         ways: dict[tuple[tuple[int, bytes], ...], None] = {}
         for flow in range(_MOST_FLOWS):
             caught = self._cables.try_out((switch, in_port), _as_flow(probe, flow))
@@ -49,6 +51,7 @@ class Probes:
                 hops, rarest_in = kernel.spread(addresses)
             if len(ways) >= hops or flow >= _FLOWS_FOR_A_NEXT_HOP * rarest_in:
                 break
+        self.took_s += thread_time() - began_s
         return [
             tuple(
                 (port, Frame(frame.headers, frame.inner_tags, copy))

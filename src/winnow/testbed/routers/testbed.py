@@ -35,7 +35,7 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 
-_PROBINGS_IN_GRACE = 8
+_PROBINGS_IN_GRACE, _MOST_OF_THE_TIME = 8, 0.1
 _NO_ROOM_FOR_NEIGHBOURS = (
     "That may be only because the machine has dropped packets for lack of room for neighbours "
     "(raise `sysctl net.ipv4.neigh.default.gc_thresh3`, and the same for ipv6)"
@@ -53,7 +53,7 @@ class RouterTestbed(Testbed):
         self._powered = set(self._plans)
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
         self._macs: dict[Place, bytes] = {}
-        self._probe_anew_at_s = 0.0
+        self._probed_anew_at_s = 0.0
         super().__post_init__()
         self.write_templates(self.target, Path)
         self._follow_the_network()
@@ -96,7 +96,8 @@ class RouterTestbed(Testbed):
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
         self._cables = Cables(tap, self.network.wiring, self.poller)
         self.network.read_routes = lambda switch: self._kernels[switch].routes()
-        self.network.forward = Probes(self._cables, self._kernels, self.network.wiring).forward
+        self._probes = Probes(self._cables, self._kernels, self.network.wiring)
+        self.network.forward = self._probes.forward
         wiring = RouterWiring(addresses, self.exchange, self._cables, self._kernels)
         return resources.enter_context(closing(wiring))
 
@@ -120,14 +121,20 @@ class RouterTestbed(Testbed):
     def tend(self, *, flushes: bool = True) -> bool:
         if self._rewirings != self.network.rewirings:
             self._follow_the_network()
-        if self.now_s >= self._probe_anew_at_s:
+        if self.now_s - self._probed_anew_at_s >= self._probings_apart_s:
             self._probe_anew()
         self.wiring.tend_streams()
         return super().tend(flushes=flushes)
 
+    @property
+    def _probings_apart_s(self) -> float:
+        """In a large network, probes would otherwise take all of the time."""
+        soonest_s = self.target.check.grace_s / _PROBINGS_IN_GRACE
+        return max(soonest_s, self._probes.took_s / _MOST_OF_THE_TIME)
+
     def _probe_anew(self) -> None:
         """A kernel gives no news of its filters, so what probes have shown is soon forgotten."""
-        self._probe_anew_at_s = self.now_s + self.target.check.grace_s / _PROBINGS_IN_GRACE
+        self._probed_anew_at_s, self._probes.took_s = self.now_s, 0.0
         self.network.forget_ways(list(self._kernels))
 
     def run_command_of(

@@ -28,7 +28,9 @@ _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----([^-]*)")
 _TRUSTED_AS_A_CLIENT = bytes.fromhex("300c300a06082b06010505070302")
 _TRUSTED_CERTIFICATE = b"-----BEGIN TRUSTED CERTIFICATE-----\n%s-----END TRUSTED CERTIFICATE-----\n"
 _ALL_CIPHERS = "ALL:!aNULL:!PSK:!SRP:@SECLEVEL=0"  # which are too weak is for the two ends to say
+_X25519, _CURVES = 29, {23: "prime256v1", 24: "secp384r1", 25: "secp521r1"}
 _LAST_FLIGHT_BYTES = 80  # at most, from a client of TLS 1.3 that was asked for no certificate
+_NOT_OFFERED = "the callee chose a cipher or a group that only Winnow had offered"
 # With these errors it is Winnow that refuses, where the real peer might not have.
 _OWN_REFUSALS = ("NO_SHARED_", "NO_SUITABLE_", "NO_CIPHERS_", "NO_PROTOCOLS_", "UNSUPPORTED_PROTO")
 
@@ -61,6 +63,8 @@ class Interception:
         offered = (names[each] for each in offers.ciphers if each in names)
         if older := [name for name in offered if not name.startswith("TLS_")]:
             context.set_ciphers(":".join([*older, "@SECLEVEL=0"]))
+        if curves := _curves_in_place_of_the_usual(offers):
+            context.set_ecdh_curve(curves[0])
         return context
 
     def _callees_context(self, version: int, protocol: str) -> ssl.SSLContext:
@@ -94,6 +98,12 @@ class Interception:
         self._on_error(error)
         if str(error.reason).startswith(_OWN_REFUSALS):
             self.on_unlike("Winnow's own TLS lacks what the two ends need")
+
+
+def _curves_in_place_of_the_usual(offers: tls_hellos.ClientHello) -> list[str]:
+    """Those of a caller that lacks Winnow's first choice. `ssl` can offer only one of them."""
+    is_unusual = TLS_1_3 in offers.versions and _X25519 not in offers.groups
+    return [_CURVES[each] for each in offers.groups if is_unusual and each in _CURVES]
 
 
 def _limit(context: ssl.SSLContext, versions: tuple[int, ...], protocols: tuple[str, ...]) -> None:
@@ -134,6 +144,10 @@ class _Handshakes:
             if record.startswith(tls_hellos.HANDSHAKE):
                 choice = read_server_hello(record)
                 self._version = choice.version
+                if choice.cipher not in self._offers.ciphers or (
+                    choice.group and choice.group not in self._offers.groups
+                ):
+                    self._interception.on_unlike(_NOT_OFFERED)
                 if choice.version != TLS_1_3 or not (
                     choice.asks_to_retry or self._offers.protocols
                 ):
@@ -147,6 +161,8 @@ class _Handshakes:
                 to_callee.read_held(len(record))
                 self._pass_on_the_choice(to_callee.tls.selected_alpn_protocol() or "")
             else:  # a refusal, or no TLS at all
+                if len(_curves_in_place_of_the_usual(self._offers)) > 1:
+                    self._interception.on_unlike("Winnow offered only one of the caller's curves")
                 self._to_caller.write_unencrypted(record)
                 to_callee.release()
 
