@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tests.minimize.toy import make_target
 from tests.testbed.faults.routers import SETTLE, patched, router, run, target_file, verdict_of
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.wording import sentence_of
@@ -27,6 +28,14 @@ def test_a_summary_gives_an_outage_that_is_shorter_than_grace(tmp_path: Path) ->
 def test_a_controller_that_rewrites_its_entries_at_once_is_hitless(tmp_path: Path) -> None:
     trace = run(tmp_path, router(outage_s=0.3), RESET)
     assert (verdict_of(trace), trace.summary.longest_outage_s) == ("clean", 0)
+
+
+def test_a_controller_that_never_forwards_does_not_pass_as_hitless(tmp_path: Path) -> None:
+    folder = make_target(tmp_path / "idle", "def react(switch): pass", '"hitless"')
+    with (folder / "target.toml").open("a") as file:
+        file.write("outage = 0.2\n")
+    summary = run(tmp_path, load_target(folder), {"do": "link-down", "a": 1, "b": 2}).summary
+    assert summary.unjudged == 'the invariant "hitless" judged nothing'
 
 
 def test_an_outage_within_the_limit_is_no_violation(tmp_path: Path) -> None:

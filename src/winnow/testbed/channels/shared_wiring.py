@@ -142,7 +142,7 @@ class SharedWiring(ProcessWiring):
                 yield f"UDP on {channels.get(each.port, 'a port that is not declared')}"
         for near, far in self.unrecorded_pairs():
             if near.machine != far.machine and silences(*near, far.machine):
-                yield "TCP on a port that is not declared"
+                yield f'TCP that "{near.name}" and "{far.name}" exchange past Winnow'
         if any(far_end(each).inode for each in self._unknown_calls):
             yield "a connection whose caller could not be told"
 

@@ -62,6 +62,7 @@ class OutageWatch:
         # The path of each frame that got through when it was last followed. It is None if the
         # tables hand the frame to the controller.
         self._paths: dict[HostFlow, Trail | None] = {}
+        self.has_seen_a_path = False  # until then, there is nothing to cut off
         self._outages: dict[HostFlow, _OpenOutage] = {}
         self._excused: set[HostFlow] = set()
         self._touched: set[str] = set()  # each as in "link 7-9"
@@ -82,7 +83,11 @@ class OutageWatch:
     @property
     def is_judging(self) -> bool:
         """Whether `hitless` applies now, as it does even while no replica runs."""
-        return self.limit_s < inf and self.longest_s is not None and not self._is_delayed()
+        return self.is_timing and not self._is_delayed()
+
+    @property
+    def is_timing(self) -> bool:
+        return self.limit_s < inf and self.longest_s is not None
 
     def may_break_the_limit(self) -> bool:
         """Whether hosts are cut off now, so that a settle must wait to see for how long."""
@@ -237,7 +242,7 @@ class OutageWatch:
             self._excused.add(flow)
         way = walk.reached.get(flow.addressee)
         if way or (walk.to_controller and not self._needs_a_probe(flow)):
-            self._paths[flow] = way[0] if way else None
+            self._paths[flow], self.has_seen_a_path = way[0] if way else None, True
             self._end(flow, self._first_change_s)
         elif flow not in self._paths:
             return

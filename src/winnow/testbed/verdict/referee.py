@@ -170,9 +170,12 @@ class Referee:
         names = (each.name for each in self._check.declared)
         # The defaults name the network's invariants even if Winnow has no network to look at.
         built_in = (
-            () if deployment.target.openflow.own_switches else deployment.checker.idle_invariants()
+            [] if deployment.target.openflow.own_switches else deployment.checker.idle_invariants()
         )
         own = (name for name in names if name not in seen | deployment.commands_tried)
+        has_timed_nothing = self.outages.is_timing and not self.outages.has_seen_a_path
+        if has_timed_nothing and HITLESS not in built_in:
+            built_in = [*built_in, HITLESS]
         return *built_in, *own, *(self._readers_of_logs if self._missing_logs() else ())
 
     @property
