@@ -15,10 +15,11 @@ An overlay refuses a `rename` across its edge, and one of a folder that came wit
 |---|---|
 | A read-only build | The manual has promised that it can be written, so stored traces of such controllers would stop replaying. A write in mid-run would also be a new false blame. |
 | One overlay for the run's whole folder | It ends the edge, but not the refusal for folders, and it puts the state folders on an overlay. |
-| A copy for every run | It is too slow for each trial of a search, and a bundle may have 32 GiB. |
+| A copy for every run | To copy and remove Osprey's 5,667 files took 6.3 s, and Faucet's 8,423 took 7.9 s (medians of 5, at a load of over 150 on 32 cores). That is too slow for each trial of a search, and a bundle may have 32 GiB. |
 | **A copy, unless the build is large and the run is traced** | A traced run sees `EXDEV`, and is made again with a copy. An untraced run never has an overlay. |
 
 The placeholders lead to the copy itself, since a rename never crosses a mount, not even between two mounts of one disk. The copy is also mounted at the layer's path, which `install` may have written into its scripts.
+A replay in real time that orders no timers is not traced, so it pays for a copy, unless the build has over 512 MiB.
 The first fuzz run of a process that meets a refusal after its start has no verdict, where the timekeeper used to make the rename. That is the price for deleting `renames.c` and both `refused_names` files.
 
 ## An upgrade's two folders
@@ -58,6 +59,7 @@ Volumes became plain folders outside the image's overlay, so that they outlast a
 | **A failure must come again in real time if the run could have seen the skipping** | A run that keeps to its own folders, sockets and 64-bit programs pays nothing. |
 
 The ways in are a program without the shared clock, a file outside the run, a datagram socket that may lead outside, a timer's overruns under a blocked signal, and coarse stamps on files. The last needs a kernel before 6.13, and was not tested.
+At first any named datagram socket counted. etcd binds one for journald, so all of Osprey's failures were in doubt. Now no sample has a way in, of the ten that were tried.
 A pass is left alone, which is what [the first attempt](bugs/images-lost-the-shared-clock.md) at 32-bit tools got wrong.
 
 Files count only in `record`, `fuzz` and `replay --target`. A replay of the recorded build brings no news, and a night lists no bug that its certificate lacks.

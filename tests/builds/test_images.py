@@ -476,3 +476,13 @@ def test_a_process_in_an_image_has_its_idle_time_skipped_and_sees_its_clock_jump
     before_s, after_s = map(float, _said(trace))
     assert after_s < before_s
     assert trace.summary.skipped_s and not trace.summary.why_real_time
+
+
+def test_a_folder_that_prepare_makes_for_a_mount_is_its_own_after_a_wipe_too(
+    made: Path, tmp_path: Path
+) -> None:
+    target = _in_an_image(made, tmp_path, "print('said', os.listdir('/keys'))")
+    target = _with_settings(target, mounts={"/keys": "{data_dir}/keys"})
+    target = replace(target, prepare=("{python}", "-c", "import os; os.mkdir('{data_dir}/keys')"))
+    lines = {"do": "controller-wipe", "replica": 0}, RESTART[1]
+    assert _said(run(tmp_path, target, *lines)) == ["[]", "[]"]

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
-from winnow.builds import bundles
+from winnow.builds import bundles, view
 from winnow.builds.layers import Layer
 from winnow.builds.store import COPY_ROOM_VARIABLE, INSTALLS_VARIABLE
 from winnow.builds.trees import ProvidedTree
@@ -444,3 +444,16 @@ def test_a_path_that_install_has_written_leads_to_the_runs_own_copy(project: Pat
     script = "cp {here}/dist/start {installed}; echo {installed} > {installed}/path"
     target = replace(target, install=("sh", "-c", script))
     assert _said(run(project.parent, target, LINK_DOWN)) == ["new"]
+
+
+def test_a_build_is_not_copied_to_where_no_program_may_run(
+    project: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(view, "_is_noexec", lambda _folder: True)
+    target = _target(project, "echo said $OWN")
+    for options in (Options(), Options(real_time=True)):
+        said = _said(run(project.parent, target, LINK_DOWN, options=options))
+        assert said == [str(tree_of(target).layers[0].folder)]
+    monkeypatch.setenv(REAL_TIME_VARIABLE, "1")
+    with pytest.raises(ControllerError, match="without noexec"):
+        run(project.parent, target, LINK_DOWN)

@@ -14,6 +14,7 @@ import re
 import subprocess
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Protocol
@@ -23,8 +24,8 @@ from winnow.builds.store import COPY_ROOM_VARIABLE
 
 _MOST_LINKS = 40  # on one path, as in Linux
 _BIND = 0x1000  # a flag of mount(2)
-# The largest layer that is copied where an overlay would do: if time is skipped, and if it is not.
-QUICK_COPY_BYTES, _LARGE_COPY_BYTES = 8 * 2**20, 512 * 2**20
+# A traced run copies a layer of up to the first size. For one over the second, a run is traced.
+_QUICK_COPY_BYTES, _LARGE_COPY_BYTES = 8 * 2**20, 512 * 2**20
 _FILE_BYTES = 2**14  # to make a file takes about as long as to copy so much
 
 # The layers whose overlay has refused a rename. This process copies them from then on.
@@ -39,14 +40,20 @@ class MountNamespace(Protocol):
     ) -> None: ...
 
 
-def is_too_large_to_copy(layer: Layer, *, is_real_time: bool = True) -> bool:
-    room_bytes = _LARGE_COPY_BYTES if is_real_time else QUICK_COPY_BYTES
+def is_hard_to_copy(layer: Layer, runs_folder: Path, room_bytes: int = _LARGE_COPY_BYTES) -> bool:
+    """Whether a layer is too large for that, or its programs could not be run from the copy."""
+    if _is_noexec(runs_folder):
+        return True
     room_bytes = min(room_bytes, int(os.environ.get(COPY_ROOM_VARIABLE, room_bytes)))
     for entry in files_in(layer.folder):
         room_bytes -= entry.stat(follow_symlinks=False).st_size + _FILE_BYTES
         if room_bytes < 0:
             return True
     return False
+
+
+def _is_noexec(folder: Path) -> bool:
+    return bool(os.statvfs(folder).f_flag & os.ST_NOEXEC)
 
 
 class BuildView:
@@ -60,18 +67,21 @@ class BuildView:
         self.places: dict[Path, Path] = {}  # of the copies, by their layers' folders
         self._numbers = count()
 
-    def add(self, layer: Layer, *, is_traced: bool, is_real_time: bool) -> None:
-        """Gives the run its own version of a layer. Raises OSError if there is no room for that."""
-        wants_overlay = is_traced and layer.folder not in _never_overlaid
-        wants_overlay = wants_overlay and is_too_large_to_copy(layer, is_real_time=is_real_time)
+    def add(self, layer: Layer, *, is_traced: bool) -> None:
+        """Gives the run its own version of a layer. Raises OSError if that cannot be done."""
+        is_hard = partial(is_hard_to_copy, layer, self._copies.parent)
+        may_be_overlaid = is_traced and layer.folder not in _never_overlaid
+        wants_overlay = may_be_overlaid and is_hard(_QUICK_COPY_BYTES)
         if wants_overlay and self._mount_overlay(layer, self._new_folder(), layer.folder):
             self.covered.append(layer.folder)
-        elif self._namespace or not is_too_large_to_copy(layer):
+        elif self._namespace or not is_hard():
             self._copy(layer)
         self.is_private &= layer.folder in self.covered
 
     def _copy(self, layer: Layer) -> None:
         """A rename never crosses a mount, so the placeholders lead to the copy itself."""
+        if _is_noexec(self._copies.parent):
+            raise OSError("no program may run from TMPDIR (set it to a folder without noexec)")
         copy = self.places[layer.folder] = self._copies / layer.folder.name[:24]
         self._copies.mkdir(exist_ok=True)
         options = "-RP", "--preserve=mode,timestamps,links", "--reflink=auto"

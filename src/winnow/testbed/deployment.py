@@ -131,7 +131,7 @@ class Deployment:
             wiring.is_private,
             options.notes_opened_files,
             workspace.clock_file if target.images else None,
-            lambda: workspace.has_a_huge_build,
+            lambda: workspace.needs_an_overlay,
         )
         workspace.freeze_build(self.namespaces, self.clock)
         if self.namespaces:

@@ -256,7 +256,6 @@ class Member:
         empty_folder(Path(self.placeholders["data_dir"]))
         if self._root:
             self._root.wipe_volumes()
-            self._fill_volumes(self._root)
 
     def tell_to_stop(self) -> None:
         """Sends SIGTERM to the process and all that it has started, as systemd would. In an image,

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.builds import bundles
-from winnow.builds.view import BuildView, MountNamespace, is_too_large_to_copy
+from winnow.builds.view import BuildView, MountNamespace, is_hard_to_copy
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.installs import installed_folder, tree_of
 from winnow.testbed.processes.upgrade_folders import UpgradeFolders
@@ -58,9 +58,9 @@ class Workspace:
             self._keys = make_keys(self.folder, Layout(target).hosts)
 
     @property
-    def has_a_huge_build(self) -> bool:
+    def needs_an_overlay(self) -> bool:
         """Whether the run should be traced even in real time, so that it may have an overlay."""
-        return any(map(is_too_large_to_copy, self._layers))
+        return any(is_hard_to_copy(layer, self.folder) for layer in self._layers)
 
     def freeze_build(self, namespace: MountNamespace | None, clock: SkippingClock) -> None:
         """Gives the run its own build. Call it once the clock has started, before any command."""
@@ -68,9 +68,7 @@ class Workspace:
         clock.blame_an_overlay = self.view.refused_by_an_overlay
         for layer in self._layers:
             try:
-                self.view.add(
-                    layer, is_traced=clock.is_keeping_time, is_real_time=not clock.is_skipping
-                )
+                self.view.add(layer, is_traced=clock.is_keeping_time)
             except OSError as error:
                 raise testbed_failure(f"the run's copy of the build failed: {error}") from error
 
