@@ -11,7 +11,7 @@ from typing import NamedTuple
 CHANGE_OF_CIPHER, HANDSHAKE, ENCRYPTED = b"\x14", b"\x16", b"\x17"
 TLS_1_0, TLS_1_3 = 0x0301, 0x0304
 
-_SERVER_NAME, _GROUPS, _ALPN, _VERSIONS, _KEY_SHARE = 0, 10, 16, 43, 51
+_SERVER_NAME, _GROUPS, _ALPN, _VERSIONS, _LATE_AUTH, _KEY_SHARE = 0, 10, 16, 43, 49, 51
 _RECORD_HEAD_BYTES, _BYTES_BEFORE_THE_VERSION, _RANDOM_BYTES = 5, 9, 32
 _ASKS_TO_RETRY = sha256(b"HelloRetryRequest").digest()
 _HOST_NAME = re.compile(rb"(?:[\w-]{1,63}(?:\.|\Z))+")
@@ -23,6 +23,7 @@ class ClientHello(NamedTuple):
     versions: tuple[int, ...]
     ciphers: tuple[int, ...]
     groups: tuple[int, ...]  # for the exchange of keys
+    may_be_asked_later: bool  # for its certificate, after the handshake
 
 
 class ServerHello(NamedTuple):
@@ -55,6 +56,7 @@ def read_client_hello(record: bytes) -> ClientHello:
         tuple(each for each in versions if TLS_1_0 <= each <= TLS_1_3),
         _numbers(ciphers),
         _numbers(extensions.get(_GROUPS, b"")[2:]),
+        _LATE_AUTH in extensions,
     )
 
 

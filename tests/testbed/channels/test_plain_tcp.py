@@ -696,6 +696,36 @@ def test_a_callee_over_tls_sees_the_callers_name_protocol_and_certificate(
     assert seen_over_tls(tmp_path, code) == ["localhost", "gossip", str(shows_certificate)]
 
 
+@pytest.mark.parametrize("shows_certificate", [True, False])
+def test_a_callee_over_tls_can_ask_for_the_callers_certificate_after_the_handshake(
+    tmp_path: Path, shows_certificate: bool
+) -> None:
+    code = f"""
+        def context_for(side):
+            context = ssl.SSLContext(side)
+            context.check_hostname, context.post_handshake_auth = False, True
+            context.load_verify_locations(os.environ["CERT"].replace("tls_cert", "tls_ca"))
+            if side == ssl.PROTOCOL_TLS_SERVER or {shows_certificate}:
+                context.load_cert_chain(os.environ["CERT"], os.environ["KEY"])
+            context.verify_mode = ssl.CERT_OPTIONAL
+            return context
+
+        def answer():
+            context = context_for(ssl.PROTOCOL_TLS_SERVER)
+            connection = context.wrap_socket(listen().accept()[0], True)
+            connection.verify_client_post_handshake()
+            connection.sendall(b"who?\\n")
+            connection.recv(9)
+            saw(bool(connection.getpeercert()))
+
+        def call():
+            connection = context_for(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(dial())
+            connection.sendall(connection.recv(9))
+            time.sleep(1e6)
+    """
+    assert seen_over_tls(tmp_path, code) == [str(shows_certificate)]
+
+
 _AT_MOST_1_2 = "context.maximum_version = ssl.TLSVersion.TLSv1_2"
 
 

@@ -58,6 +58,7 @@ class Interception:
     ) -> ssl.SSLContext:
         context = self._caller.context(shows_certificate)
         _limit(context, offers.versions, offers.protocols)
+        context.post_handshake_auth = offers.may_be_asked_later
         names = {each["id"] & 0xFFFF: each["name"] for each in context.get_ciphers()}
         # Those of TLS 1.3 begin so, and cannot be chosen here.
         offered = (names[each] for each in offers.ciphers if each in names)
