@@ -122,6 +122,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What a second controller showed](second-controller.md)
 - [What real controllers needed that the sample did not](real-controllers.md)
 - [An hour of fuzzing Faucet](an-hour-of-faucet.md)
+- [A sample in Go that nothing is tuned on](a-sample-in-go.md)
 - [What OVN needed](ovn.md)
 - [Fuzzing a real Raft, and the figures on real software](fuzzing-raft.md)
 - [A controller in Java, on ZooKeeper](a-controller-in-java.md)
