@@ -26,7 +26,9 @@ Tokens that only the backup has are revoked, and all the farm's later ones stay,
 
 The tokens and keys of the configuration are in no ledger until they are revoked. So a backup notes a hash of the farm's secrets. If the farm still has those, and its ledger has no append in common with the backup or is on too few stores to meet every quorum, the restore is refused until the secrets are rotated. That also ends the sign-ins, and puts a new operator's token in `coordinator.json`.
 
-**What it does not cover.** A backup of 984b4db8 has no such hash, and that of another farm or from before a rotation has a different one. Tokens made by command are void then too, but those of the configuration work, as they do on any farm that starts on empty disks. `--go-on` gives up revocations like any other write that only absent stores hold. A cut-off store still trusts a machine's key for 30 s, so that workers outlast an election.
+An independent check then rotated the secrets between the backup and the revocation, and the revoked token came back. Secrets must be newer than the loss, and not only than the backup. So a backup also notes its farm's id, and a refused restore notes the secrets that it has doubted.
+
+**What it does not cover.** A backup of 984b4db8 has no such hash, and that of another farm has a different one. Tokens made by command are void then too, but those of the configuration work, as they do on any farm that starts on empty disks. `--go-on` gives up revocations like any other write that only absent stores hold. A cut-off store still trusts a machine's key for 30 s, so that workers outlast an election.
 
 ## Certificates
 

@@ -715,6 +715,23 @@ async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
     assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]
 
 
+async def test_secrets_that_were_rotated_before_the_ledger_was_lost_are_doubted_too(
+    rig: Rig, tmp_path: Path
+) -> None:
+    saved, config = tmp_path / "saved", rig.farm.config()
+    async with rig.client() as storage:
+        await patiently(partial(Roster(storage.ledger).revoke, "w1-aaaaaa"))
+        await back_up(config.store.access, saved)
+    await rig.kill(*STORES)
+    config.renew_secrets()
+    config.save(rig.farm.config_folder)
+    await lose_every_disk(rig)
+    for _ in range(2):
+        with pytest.raises(BadInputError, match="--rotate-secrets"):
+            await restore(config.store.access, saved, may_replace=True)
+    assert not (await restore(config.store.access, saved, True, keeps_secrets=True)).missing
+
+
 @pytest.mark.parametrize("trouble", ["none", "no room for the farm's ledger", "every disk is lost"])
 async def test_a_token_that_was_revoked_after_the_backup_stays_revoked(
     rig: Rig, tmp_path: Path, trouble: str

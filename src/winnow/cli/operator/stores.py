@@ -285,7 +285,7 @@ def restore(
     # if nothing was. See journal/only-the-present-ledger-confirms.md.
     keep_secrets: Annotated[
         bool,
-        typer.Option("--keep-secrets", help="Declare that nothing was revoked after the backup."),
+        typer.Option("--keep-secrets", help="Declare that no present secret was revoked."),
     ] = False,
 ) -> None:
     """Take a running farm, new or old, back to a backup. Its unfinished jobs then go on."""

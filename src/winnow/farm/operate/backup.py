@@ -3,7 +3,7 @@
 A backup is a folder:
 
     ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
-    secrets.sha256  a hash by which a restore knows a farm that still has the same secrets
+    secrets.sha256  the farm's id and a hash of its secrets, for credentials.py
     blobs/ab/ab...  every trace, log and build, each under its hash
 
 The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved

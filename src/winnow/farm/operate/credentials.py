@@ -32,7 +32,7 @@ from winnow.trace.errors import BadInputError
 logger = logging.getLogger(__name__)
 
 _NOT_REPLACED = "the farm's ledger was not replaced, since its revocations cannot be read"
-_SECRETS_FILE = "secrets.sha256"
+_SECRETS_FILE, _DOUBTED_FILE = "secrets.sha256", "doubted.sha256"
 
 
 class _Present(NamedTuple):
@@ -44,37 +44,52 @@ class _Present(NamedTuple):
 
 
 def note_secrets(access: Access, folder: Path) -> None:
-    write_private(folder / _SECRETS_FILE, _hash_of_secrets(access))
+    write_private(folder / _SECRETS_FILE, f"{access.farm_id} {_hash_of_secrets(access)}".encode())
 
 
-def _hash_of_secrets(access: Access) -> bytes:
-    return tokens.derived(access.ledger_secret, "backup").encode()
+def _hash_of_secrets(access: Access) -> str:
+    return tokens.derived(access.ledger_secret, "backup")
 
 
-def _has_the_secrets_of(source: Path, access: Access) -> bool:
-    path = (source if source.is_dir() else source.parent) / _SECRETS_FILE
-    return path.is_file() and path.read_bytes() == _hash_of_secrets(access)
+def _words_in(path: Path) -> list[str]:
+    return path.read_text(errors="replace").split() if path.is_file() else []
+
+
+def _require_secrets_newer_than_the_loss(access: Access, folder: Path) -> None:
+    """Secrets that are only newer than the backup may have been revoked in the lost ledger too.
+
+    So the first try notes which secrets the farm has now, and a later one accepts any others.
+    """
+    own = _hash_of_secrets(access)
+    doubted = _words_in(folder / _DOUBTED_FILE)
+    if doubted and own not in doubted + _words_in(folder / _SECRETS_FILE):
+        return
+    with contextlib.suppress(OSError):  # a backup may be read-only
+        write_private(folder / _DOUBTED_FILE, own.encode())
+    raise BadInputError(
+        "the ledger was not restored: too few stores show the farm's own, so a token or a key"
+        " that was revoked after the backup might work again. If that ledger is lost, run"
+        " `winnow configure --rotate-secrets`, restart every node, and restore again. If you have"
+        " done that since the loss, or if nothing was revoked, add --keep-secrets"
+    )
 
 
 async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: bool) -> None:
     """Gives a copy of a backup's ledger the farm's present tokens and revocations.
 
-    `keeps_secrets` is the operator's word that nothing has been revoked since the backup.
+    `keeps_secrets` is the operator's word that none of the farm's present secrets was revoked.
     """
     present = await _read_the_farm(access, backup)
-    has_writes = _first_append(backup, EMPTY) is not None
-    is_in_doubt = (
-        has_writes and _has_the_secrets_of(source, access) and not present.has_every_revocation
-    )
-    if is_in_doubt and not keeps_secrets:
-        raise BadInputError(
-            "the ledger was not restored: too few stores show the farm's own, so a token or a key"
-            " that was revoked after the backup might work again. If that ledger is lost, run"
-            " `winnow configure --rotate-secrets`, restart every node, and restore again. If"
-            " nothing was revoked, add --keep-secrets"
-        )
+    folder = source if source.is_dir() else source.parent
+    noted, has_writes = _words_in(folder / _SECRETS_FILE), _first_append(backup, EMPTY) is not None
+    is_lost = has_writes and access.farm_id in noted and not present.has_every_revocation
+    if is_lost and not keeps_secrets:
+        _require_secrets_newer_than_the_loss(access, folder)
+    with contextlib.suppress(OSError):  # it says nothing of the next loss
+        (folder / _DOUBTED_FILE).unlink()
+    keeps_tokens = is_lost and _hash_of_secrets(access) in noted
     known, _ = _entries_in(backup, tokens.LOG)
-    _append(backup, tokens.LOG, tokens.entries_for_a_restore(present.tokens, known, is_in_doubt))
+    _append(backup, tokens.LOG, tokens.entries_for_a_restore(present.tokens, known, keeps_tokens))
     known, _ = _entries_in(backup, REVOKED_LOG)
     _append(backup, REVOKED_LOG, sorted({*present.revoked_machines} - {*known}))
 
