@@ -23,13 +23,13 @@ One more guess was found on the way. A check counted if its build had *ever sinc
 
 ## What is new
 
-A night stores one moment, and a bug that was listed later is new. A list of ids would say the same, but merges and splits would have to rewrite it, and it would be in every version of the night's record. A night on the same digest or commit takes the same moment, so no reader of a verdict need be tracked.
+A night stores the ids of the bugs that earlier nights have reported. The first design stored only a moment, and called every bug old that was listed by then. An independent attempt to break it showed a false pass: a pull request's bug that was listed during main's night was old in the first build of main that had it. That attempt also showed that a check of a branch made an old bug "back" in every later night, so a night now counts only fixes that had closed their bug. A night on the same digest or commit takes the same baseline, so no reader of a verdict need be tracked.
 
 The price is that a bug stays new until the build changes, since tomorrow's night and a retry after midnight are the same request. `--baseline` ends that. A label that is no commit does not count as the same build, or a team that labels every build `main` would never get a new baseline. So a retry of a build that is not reproducible, under such a label, has a later baseline.
 
 ## Whose notes they are
 
-A bug's notes belong to the result that was its smallest when it got them. If that result still fails after a look-alike's fix, the roads that pass are split off with the ordinary split, and the next check closes them. No fix, issue or mute moves between ids, which is what [the earlier attempt](bugs/a-look-alikes-fix-closed-a-filed-bug.md) feared. The look-alike's return is still noticed, since it has an entry of its own.
+A ticket, or else a mute, belongs to the road of the result that was the bug's smallest when it was given. A check goes by that road. If it still fails, a night replays the smallest result too, and splits that off if it passes. The first design went on checking the smallest result first, and so never closed a ticket whose own result was fixed while a smaller look-alike stayed. No fix, issue or mute moves between ids, which is what [the earlier attempt](bugs/a-look-alikes-fix-closed-a-filed-bug.md) feared. The look-alike's return is still noticed, since it has an entry of its own.
 
 A duplicate that a fix has set apart, and whose result a mute of another open bug covers, fails no night. It keeps its own entry.
 

@@ -89,7 +89,7 @@ class Coverage(Struct, frozen=True, kw_only=True):
         doubts = [unjudged] if self.unjudged else []
         doubts += [f"The command of {name} failed every time." for name in self.failing_inputs]
         if not self.runs:
-            return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
+            return ["No run got as far as a check of the invariants.", *doubts]
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
         places = places.removesuffix(" on none")
         pairs = sum(len(row.reached) for row in self.circumstances)

@@ -84,7 +84,7 @@ class Project:
 
     def check_fix(self, job: str, target: Target) -> FixReport:
         """As `winnow fixed` does."""
-        bug = self.bug(job)
+        bug = self.bug(job).as_noted()
         traces = traces_of_bug(
             self.client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES, to_check=target
         )

@@ -1,7 +1,6 @@
 """A night's command that is killed and run again gives the answer of one that was not."""
 
 import math
-import time
 
 import pytest
 from msgspec.structs import replace
@@ -117,8 +116,9 @@ COMMIT = "4f2a91c07b"
 
 
 def _run_its_course(project: Project, night: str) -> None:
+    project.end(night)
     job = project.client.status(night)
-    project.save(replace(job, state="done", version=job.version + 1, ended_unix_s=time.time()))
+    project.save(replace(job, state="done", version=job.version + 1))
 
 
 @pytest.mark.parametrize(
@@ -152,6 +152,30 @@ def test_a_night_that_was_cut_short_is_no_baseline(project: Project) -> None:
     project.fail(tonight, "a1")
     project.end(first)
     assert project.night(build("v2", "a1"), "new").alarms
+
+
+def test_a_bug_that_only_a_branch_had_during_the_last_night_is_new_once_it_is_merged(
+    project: Project,
+) -> None:
+    night = project.start(build("v1"), NightTerms("new"))
+    project.fail(build("branch", "a1"), "a1")
+    _run_its_course(project, night)
+    assert project.night(build("v2", "a1"), "new").alarms
+
+
+@pytest.mark.parametrize("step", ["a branch passes", "a user splits it"])
+def test_a_bug_of_the_baseline_stays_old(project: Project, step: str) -> None:
+    night = project.start(first := build("v1", "a1", "a2"), NightTerms("new"))
+    one, other = (project.fail(first, cause) for cause in ("a1", "a2"))
+    _run_its_course(project, night)
+    tonight = build("v2", "a1", "a2")
+    assert is_clean(project.night(tonight, "new"))
+    if step == "a branch passes":
+        project.check_fix(one, build("branch"))
+    else:
+        project.client.split(one, [other])
+    for target in (tonight, build("v3", "a1", "a2")):
+        assert is_clean(project.night(target, "new"))
 
 
 def test_a_user_can_name_an_ended_night_as_the_baseline(project: Project) -> None:

@@ -327,16 +327,31 @@ def test_the_fix_of_a_smaller_look_alike_closes_no_bug_that_was_muted_or_filed_b
     assert is_clean(project.night(build("v4"))) and project.bug(first).state == "fixed"
 
 
-def test_the_check_of_a_look_alikes_fix_leaves_the_ticket_with_the_result_that_still_fails(
-    project: Project,
+@pytest.mark.parametrize("is_by_a_night", [False, True])
+@pytest.mark.parametrize("left", ["a1", "a2"])
+def test_a_ticket_is_closed_by_the_fix_of_the_result_that_it_was_given_to_and_by_no_other(
+    project: Project, left: str, is_by_a_night: bool
 ) -> None:
     filed = project.client.edit(first := project.fail(V1, "a1"), BugEdit(ticket="NET-1"))
     smaller = project.client.status(project.fail(V1, "a2"))
     project.save(replace(smaller, inputs=1, version=3))
-    assert project.check_fix(first, v2 := build("v2", "a1")).verdict == "still-there"
-    assert (project.bug(first).bug, project.bug(first).ticket) == (filed.bug, "NET-1")
-    assert project.check_fix(smaller.job, v2).verdict == "fixed"
-    assert (project.bug(smaller.job).state, project.bug(smaller.job).ticket) == ("fixed", "")
+    for _ in range(2):  # a command that has split a road off asks for another check
+        v2 = build("v2", left)
+        project.night(v2) if is_by_a_night else project.check_fix(first, v2)
+    bug = project.bug(first)
+    assert (bug.bug, bug.ticket, bug.is_closed) == (filed.bug, "NET-1", left == "a2")
+    if is_by_a_night or left == "a2":
+        other = project.bug(smaller.job)
+        assert (other.ticket, other.is_closed) == ("", left == "a1")
+
+
+def test_a_ticket_belongs_to_the_smallest_result_of_its_own_time(project: Project) -> None:
+    project.client.edit(first := project.fail(V1, "a1"), BugEdit(owner="ann"))
+    smaller = project.client.status(project.fail(V1, "a2"))
+    project.save(replace(smaller, inputs=1, version=3))
+    project.client.edit(first, BugEdit(ticket="NET-1"))
+    project.night(build("v2", "a1"))
+    assert (project.bug(smaller.job).ticket, project.bug(first).ticket) == ("NET-1", "")
 
 
 @pytest.mark.parametrize("was_meant", [False, True])

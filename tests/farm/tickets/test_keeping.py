@@ -112,6 +112,13 @@ def test_a_fix_closes_no_issue_until_the_current_build_has_passed(team: Team) ->
     assert team.run() == ["closed"]
 
 
+def test_an_issue_is_reopened_though_a_branch_has_fixed_its_bugs_return(team: Team) -> None:
+    team.set("a", state="fixed", fixed_unix_s=1.0)
+    team.run()
+    team.set("a", is_closed=False, fixed_unix_s=2.0)
+    assert (team.run(), team.run()) == (["reopened"], [])
+
+
 @pytest.mark.parametrize("turns_before", [0, 1, 2])
 def test_a_turn_that_failed_to_follow_its_comment_is_made_by_the_next_command(
     team: Team, turns_before: int

@@ -181,7 +181,7 @@ def traces_of(
         name = "minimal trace" if trace.is_minimal else "trace"
         return TracesOfBug([FailingTrace(name, trace.data)]), None
     client = connect()
-    found = client.bug(bug).bug
+    found = client.bug(bug).bug.as_noted()
     traces = TracesOfBug(
         traces_of_bug(
             client,
@@ -270,7 +270,7 @@ def _tell_the_farm(
     has_workers = None  # until the farm has answered
     try:
         client = connect()
-        known = (listed := client.bug(bug)).bug
+        known = (listed := client.bug(bug)).bug.as_noted()
         jobs = failing_jobs(finding, known)
         traces = known.failures + known.second_searches + len(listed.unsorted)
         has_more = is_gone_by_its_own_road(finding) and traces > 1

@@ -22,6 +22,7 @@ from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
 from winnow.farm.bugs.records import Bug
 from winnow.farm.model.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
+from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
@@ -67,7 +68,7 @@ def night(
         typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
     ] = "any",
     baseline: Annotated[
-        str, typer.Option(metavar="JOB", help="No bug is new that was listed by this night's end.")
+        str, typer.Option(metavar="JOB", help="The bugs of this ended night are not new.")
     ] = "",
     hours: Annotated[float, typer.Option(min=0, metavar="H", help="How long it lasts.")] = 8,
     key: Annotated[
@@ -107,7 +108,7 @@ def night(
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
     options.prepare_junit(junit)
     client = connect()
-    baseline = baseline and client.status(baseline).job  # a wrong id is refused before any replay
+    baseline = baseline and _ended_night(client.status(baseline), target.filed_under)
     known = KnownBugs(client, target, f"night {digest}", night_to_rejoin(client, digest))
     rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
@@ -155,6 +156,13 @@ def night(
         "seconds": round(seconds, 1),
     }
     finish(_describe(report, verdict, rechecks, origins), result, Status(verdict.exit_status))
+
+
+def _ended_night(job: Job, project: str) -> str:
+    """The farm would refuse another job too, but only after this build's replays were recorded."""
+    if job.night is None or job.is_open or job.target != project:
+        raise BadInputError(f"--baseline: job {job.job} is not a night of {project} that has ended")
+    return job.job
 
 
 def _takes_more_replays(night: Job) -> bool:

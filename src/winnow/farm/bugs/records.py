@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from winnow.farm.model.ids import starting_with
 from winnow.farm.model.jobs import Freeze, State
@@ -136,7 +137,11 @@ class Bug(Struct, frozen=True, kw_only=True):
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
     owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
     is_closed: bool = False  # it is fixed, and the project's current build has passed too
-    noted_job: str = ""  # the result that its mute, ticket, title or owner was given to
+    was_closed: bool = False  # at some time, even if it has come back since
+    # The best result of the road that its ticket or mute was given to, if `job` has another road.
+    noted_job: str = ""
+    noted_shape: str = ""
+    split_from: tuple[str, ...] = ()  # the bugs that its failures were listed under before
 
     def require_sorted(self) -> None:
         if self.state == "unsorted":
@@ -144,6 +149,10 @@ class Bug(Struct, frozen=True, kw_only=True):
                 f"{self.bug} is a group of failures that have no result, and they may be several "
                 "bugs (wait for their jobs, or split some off first)"
             )
+
+    def as_noted(self) -> "Bug":
+        """The bug as a user means it, whose fix a check must show: the one that they have filed."""
+        return replace(self, job=self.noted_job, shape=self.noted_shape) if self.noted_job else self
 
     def is_of(self, target: str) -> bool:
         return target == self.target or target in self.other_targets

@@ -501,8 +501,8 @@ class Sorter:
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
         roads = Counter(each.shape for each in failures if each.shape)
-        noted_unix_s = self.states.noted_unix_s(bug)
-        noted = [each for each in failures if each.shape and each.ended_unix_s <= noted_unix_s]
+        noted = _noted_among(failures, self.states.noted_unix_s(bug)) or best.failure
+        is_apart = noted.shape != best.failure.shape
         merged_jobs = tuple(self._best_of_piles(members)[1:]) if merged else ()
         summary = Bug(
             bug=bug,
@@ -529,7 +529,8 @@ class Sorter:
             merged=tuple(merged),
             merged_jobs=merged_jobs,
             merged_titles=tuple(filter(None, (self._members[it].mistake for it in merged_jobs))),
-            noted_job=min(noted, key=_size_of).job if noted else "",
+            noted_job=noted.job if is_apart else "",
+            noted_shape=(noted.shape or "") if is_apart else "",
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
             is_by_skipping=bug == best.group and _are_by_skipping(members),
@@ -549,6 +550,15 @@ class Sorter:
         results = [each for each in members if each.failure.shape]
         of_roads = _best_of_each(results, lambda it: (self._pile_of[it.failure.job], it.road))
         return {*self._best_of_piles(members), *of_roads}
+
+
+def _noted_among(failures: list[Failure], noted_unix_s: float) -> Failure | None:
+    """The best result of the road which was the best at that time, as a ticket describes it."""
+    known = [each for each in failures if each.shape and each.ended_unix_s <= noted_unix_s]
+    if not known:
+        return None
+    road = min(known, key=_size_of).shape
+    return min((each for each in failures if each.shape == road), key=_size_of)
 
 
 def _best_of_each(members: list[_Member], part_of: Callable[[_Member], object]) -> list[str]:

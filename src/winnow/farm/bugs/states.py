@@ -89,7 +89,8 @@ class _Notes:
     edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
     # Those of the edits that came with a merge, and go again if that is undone.
     merged_edits: dict[str, str] = field(default_factory=dict)
-    noted_unix_s: float = 0.0  # since when it has had edits
+    given_unix_s: dict[str, float] = field(default_factory=dict)  # of each edit
+    split_from: tuple[str, ...] = ()
     brought_in: tuple[Build, ...] = ()
     checks: _Checks = field(default_factory=list)  # since its last merge
     regroupings: list[_Regrouping] = field(default_factory=list)
@@ -120,7 +121,7 @@ class BugStates:
         self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._reproduced_by: dict[str, _Checks] = {}  # by job
         self._owing: set[tuple[FixCheck, float]] = set()  # clean checks that left duplicates out
-        self._not_closing: set[tuple[FixCheck, float]] = set()
+        self._not_closing: set[float] = set()  # the times of the checks of other builds
         self._appeared_unix_s: dict[Build, float] = {}
         # By project: the digest of its latest night's build, and that of its latest campaign's.
         self._nights_build: dict[str, str] = {}
@@ -144,8 +145,8 @@ class BugStates:
             self._decided_unix_s = max(self._decided_unix_s, entry.unix_s)
         match entry.decision:
             case records.Checked(bug, check, jobs, closes):
-                if not closes:
-                    self._not_closing.add((check, entry.unix_s))
+                if not closes and check.verdict == "fixed":
+                    self._not_closing.add(entry.unix_s)
                 night_unix_s = self._last_night_unix_s.get(check.checked_build, 0.0)
                 self._night_before[check, entry.unix_s] = night_unix_s
                 if jobs and check.verdict == "still-there":
@@ -159,10 +160,10 @@ class BugStates:
                 if current := self._current.get(check.checked_build):
                     self._checks_of_current[check, entry.unix_s] = frozenset(current.fuzzed_since)
             case records.Edited(bug, edit):
-                if not any(self._notes[bug].edits.values()):
-                    self._notes[bug].noted_unix_s = entry.unix_s
                 for name, text in asdict(edit).items():
                     if text is not None:
+                        if not self._notes[bug].edits.get(name):
+                            self._notes[bug].given_unix_s[name] = entry.unix_s
                         self._notes[bug].edits[name] = text
                         self._notes[bug].merged_edits.pop(name, None)
             case records.Bisected(bug, suspects):
@@ -192,6 +193,7 @@ class BugStates:
                     self._notes[bug].hand_over(self._notes[pile].edits, self._notes[made])
                 self._notes[bug].regroupings.append(_Regrouping(entry.unix_s))
                 self._notes[made].split_unix_s = entry.unix_s if is_news else None
+                self._notes[made].split_from = (bug, *self._notes[bug].split_from)
                 self._notes[made].inherited = self._clean_checks_of_all(bug)
             case records.Unmerged(bug):
                 notes = self._notes[bug]
@@ -226,8 +228,9 @@ class BugStates:
         seen = _sightings(failures, checks)
         news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         is_fixed = bool(news) and news[-1].event == "fixed"
-        is_merge_closed = all(self._not_closing.isdisjoint(_clean(it.checks)[-1:]) for it in parts)
-        closing = [it for it in checks if it not in self._not_closing and it not in merged_fix]
+        latest_of_parts = (unix_s for it in parts for _, unix_s in _clean(it.checks)[-1:])
+        is_merge_closed = self._not_closing.isdisjoint(latest_of_parts)
+        closing = [it for it in checks if it[1] not in self._not_closing and it not in merged_fix]
         closings, _ = self._follow(bug.bug, seen, [*merged_fix * is_merge_closed, *closing])
         if fix is None:
             parts += self._parts_that_have_passed(bug, failures, pile_of)
@@ -256,6 +259,10 @@ class BugStates:
             returns=self._returns(failures, chain(notes.checks, *notes.checks_of_piles.values())),
             owes_replays=self._owes_replays(checks),
             is_closed=is_fixed and bool(closings) and closings[-1].event == "fixed",
+            was_closed=bool(closings or (fix and fix.unix_s not in self._not_closing)),
+            split_from=tuple(
+                each for it in (bug.bug, *bug.merged) for each in self._notes[it].split_from
+            ),
         )
         return completed, news
 
@@ -278,9 +285,10 @@ class BugStates:
         return digest in digests or not digests
 
     def noted_unix_s(self, bug: str) -> float:
-        """When the bug got the first of its present notes, or 0 if it has none."""
-        notes = self._notes.get(bug)
-        return notes.noted_unix_s if notes and any(notes.edits.values()) else 0.0
+        """When the bug was given its ticket, or else its mute. It is 0 if it has neither."""
+        notes = self._notes.get(bug) or _Notes()
+        names = (name for name in ("ticket", "muted") if notes.edits.get(name))
+        return notes.given_unix_s.get(next(names, ""), 0.0)
 
     def is_shown_in(self, build: Build, bug: str, failures: Sequence[Failure]) -> bool:
         checks = chain(*self._checks_by_pile(bug).values(), self._checks_that_reproduced(failures))

@@ -132,6 +132,13 @@ class NightTerms(Struct, frozen=True):
         )
 
 
+class Baseline(Struct, frozen=True):
+    """The bugs that are not new to a night, as they were listed at a time (nights/baseline.py)."""
+
+    unix_s: float
+    bugs: tuple[str, ...]
+
+
 Span = tuple[float, float]  # from one time of the farm's clock to another
 
 
@@ -189,7 +196,8 @@ class Night(Struct, frozen=True, kw_only=True):
     failures: int = 0  # its failing traces
     faulty_runs: int = 0  # in which the build did not start or finish; they are not among `runs`
     terms: NightTerms = NightTerms()
-    baseline_unix_s: float | None = None  # bugs that were listed later are new (nights/baseline.py)
+    baseline: Baseline | None = None  # an earlier release stored none
+    bugs: tuple[str, ...] | None = None  # those that its build had, by its latest verdict
     # The open bugs of its project that no replay had decided at its end, or its last request.
     undecided: tuple[str, ...] = ()
     awaits_sorting: bool = False  # a late failure is being searched, and it is then judged anew

@@ -1,56 +1,83 @@
 """Says which bugs are new to a night. No I/O.
 
-A night's *baseline* is the list of bugs as it stood at one moment. That moment is chosen when the
-night is created, and is stored with it. A bug that was listed later is new.
+A night's *baseline* has the bugs that the project's earlier nights have reported. It is chosen when
+the night is created, and is stored with it. Any other bug is new, even if a branch had it before.
 
-    Monday's night on v1 runs its course      the baseline of the next build is Monday's end
+    Monday's night on v1 runs its course      its bugs join the baseline of the next build
     Tuesday's night on v2 lists a bug         it is new
     that night is retried under another key   it has the same baseline, so the bug is new again
-    Wednesday's night is on v3                its baseline is the retry's end, so the bug is not new
+    Wednesday's night is on v3                the retry has reported the bug, so it is not new
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from winnow.farm.bugs.records import COMMIT, Bug
-from winnow.farm.model.jobs import Job
+from winnow.farm.model.jobs import Baseline, Job
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 
 
-def baseline_for(night: Job, earlier: Sequence[Job], named: str) -> float:
-    """The moment of a new night's baseline. `earlier` has the other nights, the newest first.
+def baseline_for(night: Job, earlier: Sequence[Job], named: str, bugs: Sequence[Bug]) -> Baseline:
+    """`earlier` has the other nights, the newest first, and `bugs` is the list as it is now.
 
-    `named` is the id, or the start of the id, of the night whose end the user has asked for.
+    `named` is the id, or the start of the id, of the night that the user has asked for.
     """
     own = [each for each in earlier if each.project == night.project]
     if named:
-        ends = [it.ended_unix_s for it in own if it.job.startswith(named) and it.ended_unix_s]
-        if len(ends) != 1:
+        meant = [each for each in own if each.job.startswith(named) and not each.is_open]
+        if len(meant) != 1:
             raise BadInputError(
                 f"the baseline {named} does not name one night of {night.target} that has ended"
             )
-        return ends[0]
+        return _left_by(meant[0], bugs)
     for other in own:
         if _are_one_version(other.build, night.build):
-            return baseline_of(other)
+            return baseline_of(other, bugs)
     # A night that is still open, or was cut short, has told nobody of its bugs.
-    ends = [each.ended_unix_s or 0.0 for each in own if each.state == "done"]
-    return max(ends) if ends else min(map(baseline_of, [night, *own]))
+    if done := [each for each in own if each.state == "done"]:
+        return _left_by(max(done, key=lambda each: each.ended_unix_s or 0), bugs)
+    return baseline_of([night, *own][-1], bugs)
 
 
-def baseline_of(night: Job) -> float:
-    stored = night.night.baseline_unix_s if night.night else None
-    return night.submitted_unix_s if stored is None else stored
+def baseline_of(night: Job, bugs: Sequence[Bug]) -> Baseline:
+    """A project's first night, and one of an earlier release, takes all that was listed before."""
+    assert night.night is not None
+    return night.night.baseline or Baseline(night.submitted_unix_s, ids_of(bugs))
 
 
-def as_news_to(night: Job, bug: Bug) -> Bug:
-    """Calls an open bug `new` if the night's baseline lacks it, and otherwise `ongoing`."""
-    if bug.state not in ("new", "ongoing"):
-        return bug
-    listed_unix_s = max(bug.listed_unix_s or bug.first_unix_s, bug.split_unix_s or 0)
-    return replace(bug, state="new" if listed_unix_s > baseline_of(night) else "ongoing")
+def as_news(bugs: Sequence[Bug], baseline: Baseline) -> list[Bug]:
+    """Calls each open bug `new` if the baseline lacks it, and otherwise `ongoing`.
+
+    A fix that never reached the current build changes nothing for a night.
+    """
+    known = {*baseline.bugs}
+
+    def judged(bug: Bug) -> Bug:
+        if bug.state in ("unsorted", "muted") or bug.was_closed:
+            return bug
+        listed_unix_s = max(bug.listed_unix_s or bug.first_unix_s, bug.split_unix_s or 0)
+        is_known = not known.isdisjoint((bug.bug, *bug.merged, *bug.split_from))
+        if is_known and listed_unix_s <= baseline.unix_s:
+            return replace(bug, state="ongoing")
+        return replace(bug, state="new") if bug.state == "ongoing" else bug
+
+    return [*map(judged, bugs)]
+
+
+def ids_of(bugs: Iterable[Bug]) -> tuple[str, ...]:
+    listed = (bug for bug in bugs if bug.state != "unsorted")
+    return tuple(sorted(each for bug in listed for each in (bug.bug, *bug.merged)))
+
+
+def _left_by(night: Job, bugs: Sequence[Bug]) -> Baseline:
+    """Its own baseline and the bugs that it has reported, but for those that are closed by now."""
+    assert night.night is not None
+    reported = ids_of(bugs) if night.night.bugs is None else night.night.bugs
+    known = {*baseline_of(night, bugs).bugs, *reported}
+    closed = ids_of(bug for bug in bugs if bug.is_closed)
+    return Baseline(night.ended_unix_s or 0.0, tuple(sorted(known.difference(closed))))
 
 
 def _are_one_version(one: Build | None, other: Build | None) -> bool:

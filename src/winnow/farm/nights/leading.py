@@ -46,7 +46,7 @@ from winnow.farm.model.jobs import (
     night_id_for,
 )
 from winnow.farm.model.teams import USUAL_COMMISSION, Commission
-from winnow.farm.nights.baseline import baseline_for
+from winnow.farm.nights.baseline import baseline_for, ids_of
 from winnow.farm.nights.books import Draft, book_of, name_of_book
 from winnow.farm.nights.report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
@@ -274,8 +274,9 @@ class Nights:
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
-        baseline_unix_s = baseline_for(job, [*self._catalog.nights()], wanted.terms.baseline)
-        job = self._with_terms(job.with_night(baseline_unix_s=baseline_unix_s), wanted.terms)
+        bugs = self._triage.of(job.team).sorter.bugs(0.0)
+        baseline = baseline_for(job, [*self._catalog.nights()], wanted.terms.baseline, bugs)
+        job = self._with_terms(job.with_night(baseline=baseline), wanted.terms)
         async with claiming or nullcontext():
             return _if_it_is(wanted, plans, await self._catalog.create(job))
 
@@ -351,6 +352,8 @@ class Nights:
         runs = report.clean_runs + report.outcomes.runs.get(Reason.VIOLATION, 0)
         faulty_runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
         job = job.with_night(runs=max(night.runs, runs), faulty_runs=faulty_runs)
+        if not is_late:  # or else its command may have ended without hearing of the late ones
+            job = job.with_night(bugs=ids_of(bug for bug, _ in report.bugs))
         fails_again = report.verdict and report.verdict.name == "failed"
         return replace(job, verdict=report.verdict if fails_again else standing or report.verdict)
 

@@ -14,7 +14,7 @@ from winnow.farm.bugs.sorting import Sorter
 from winnow.farm.intake.shapes import NightReport
 from winnow.farm.model.blame import weighed
 from winnow.farm.model.jobs import Job, LeaseAccount, Span
-from winnow.farm.nights.baseline import as_news_to
+from winnow.farm.nights.baseline import as_news, baseline_of
 from winnow.farm.nights.verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_accounts import (
@@ -45,10 +45,18 @@ def report_on(
     for failure, count in found.items():
         if bug_id := sorter.bug_of(failure):
             times[bug_id] += count
-    known = [as_news_to(job, bug) for bug in sorter.bugs(job.submitted_unix_s)]
+    listed = sorter.bugs(job.submitted_unix_s)
+    known = as_news(listed, baseline_of(job, listed))
     runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
     account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
     outcomes = _outcomes_of(account, coverage, tally)
+    if faulty := outcomes.runs.get(Reason.BUILD_AT_FAULT):  # the book counts these as unjudged
+        examples = (
+            why for it, why in outcomes.examples.items() if it.ending in ("lost", "unknown")
+        )
+        coverage = replace(
+            coverage, unjudged=max(coverage.unjudged - faulty, 0), why_unjudged=next(examples, "")
+        )
     counted_failures = max(counted_failures, account.outcomes.runs.get(Reason.VIOLATION, 0))
     spent_s = account.spent_s if is_timed else 0.0
     # A night that an earlier release led from start to end has this time only in its book.

@@ -33,6 +33,7 @@ from winnow.farm.rechecks.leftovers import (
     NotFixedError,
     cleared_among,
     is_gone_by_its_own_road,
+    set_a_fixed_look_alike_apart,
     sort_leftovers,
 )
 from winnow.farm.rechecks.originals import after_a_glance_at_originals
@@ -183,8 +184,8 @@ class KnownBugs:
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
 
-    def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
-        was_fixed = bug.state == "fixed"
+    def _recheck(self, listed_bug: Bug, site: FarmReplays) -> Recheck:
+        bug, was_fixed = listed_bug.as_noted(), listed_bug.state == "fixed"
         traces = traces_of_bug(
             self._client,
             bug,
@@ -229,6 +230,9 @@ class KnownBugs:
             if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
                 return self._recheck(self._client.bug(bug.bug).bug, site)
             reason = f"{reason}. {leftovers}".rstrip(". ")
+        elif may_record and verdict == "still-there":
+            judged = as_judged_in(report, self._target)
+            set_a_fixed_look_alike_apart(self._client, listed_bug, judged, site)
         if may_record:
             build = self._stored.build
             check = FixCheck(verdict, build.label, reason[:1000], build.digest)

@@ -1,4 +1,6 @@
-"""Once a bug's smallest trace passes on a new build, finds which of its failures were another bug.
+"""Once a bug's own result passes on a new build, finds which of its failures were another bug.
+
+That result is its smallest, or the one that its ticket or mute was given to.
 
 The list of bugs puts failures together by their diagnoses, which two bugs can share. A fix is the
 one test that cannot be fooled, so every other failure that is listed under the bug is replayed on
@@ -6,8 +8,6 @@ the fixed build:
 
 - The minimized traces that still fail become a bug of their own, and later ones with the same
   inputs (the same *road*) join them.
-  But if the bug's mute or ticket was given to one of those, they keep the bug, and the roads that
-  pass become a bug of their own, which the next check closes.
 - The other failures whose original traces still fail become a bug too. Either their searches had
   slipped to the bug that is now fixed, or they were taken for its duplicates. Those are also
   minimized now.
@@ -128,6 +128,19 @@ def sort_leftovers(
     return Sorted(" ".join(sorting.told), owed)
 
 
+def set_a_fixed_look_alike_apart(
+    client: Client, bug: Bug, build: Target, site: FarmReplays
+) -> None:
+    """For a bug whose ticket or mute was given to a result that still fails on this build.
+
+    If a smaller result has joined it since, and passes, that is another bug. It gets an entry of
+    its own, so that its fix can be recorded and its return noticed. Only a person may take back
+    what a person has merged.
+    """
+    if bug.noted_job and not bug.merged:
+        _Sorting(client, bug, build, site, may_split=True).split_off_if_it_passes(bug.job)
+
+
 class _Sorting:
     def __init__(
         self, client: Client, bug: Bug, fixed: Target, site: FarmReplays, may_split: bool
@@ -168,24 +181,15 @@ class _Sorting:
         self._unreplayable |= dict.fromkeys(unreplayable, 1)
         if jobs and not self._may_split:
             raise NotFixedError("still-there", f"the failure of job {jobs[0]} still fails", jobs)
-        if jobs and what == "road":
-            self._keep_the_noted_road(jobs, {*blobs}.difference(jobs, unjudged, unreplayable))
         for start in range(0, len(jobs), MAX_SPLIT_JOBS):
             self._split_off(jobs[start : start + MAX_SPLIT_JOBS], what)
         return jobs
 
-    def _keep_the_noted_road(self, failing: list[str], passing: set[str]) -> None:
-        """Raises NotFixedError if the result that the bug's notes were given to still fails."""
-        listed = self._client.bug(self._bug)
-        bug, road_of = listed.bug, {each.job: each.shape for each in listed.failures}
-        if not bug.noted_job or road_of[bug.noted_job] not in map(road_of.get, failing):
-            return
-        reason = f"the result that its notes were given to, of job {bug.noted_job}, still fails"
-        # Only a person may take back what a person has merged.
-        if not bug.merged:
-            made = self._split([bug.job, *sorted(passing)], with_roads=True)
-            reason += f". The roads that pass are now bug {made.bug}"
-        raise NotFixedError("still-there", reason, failing)
+    def split_off_if_it_passes(self, job: str) -> None:
+        blobs = {job: self._client.status(job).result or ""}
+        if not any(self._site.still_failing(blobs, self._fixed, _REPLAYS_OF_A_RIVAL)):
+            with suppress(BadInputError):  # another check has just done so
+                self._split([job], with_roads=True)
 
     def _split(self, jobs: list[str], *, with_roads: bool = False, is_news: bool = False) -> Bug:
         """Makes a bug of these jobs. It is muted if the mute covered them, unless their original

@@ -250,9 +250,11 @@ def _turn_for(bug: Bug, thread: Thread) -> IssueTurn | None:
     Returns None to leave it alone. An issue that a person closed as "not planned" stays closed.
     """
     issue = thread.issue
+    closing = IssueTurn(
+        "closed", "completed", f"{_FIXED_IN} `{bug.fixed_build}`.", bug.fixed_unix_s
+    )
     if bug.is_closed:
-        words = f"{_FIXED_IN} `{bug.fixed_build}`."
-        return IssueTurn("closed", "completed", words, bug.fixed_unix_s)
+        return closing
     if bug.muted:
         return None
     was_merged = thread.last_turn.startswith(_SAME_BUG) and issue.state_reason != "completed"
@@ -260,11 +262,13 @@ def _turn_for(bug: Bug, thread: Thread) -> IssueTurn | None:
         return IssueTurn("open", "reopened", _UNMERGED, undoes_a_closing=True)
     if issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
         return None
-    if bug.state == "fixed":  # whoever has closed the issue may have merged that fix
+    # Another fix than the one for which Winnow closed the issue shows that it came back meanwhile.
+    was_back = thread.last_turn.startswith(_FIXED_IN) and not thread.has_announced(closing)
+    if bug.state == "fixed" and not was_back:  # whoever closed the issue may have merged that fix
         return None
     was_found = bug.check is not None and bug.check.verdict == "still-there"
     seen_unix_s = max(bug.last_unix_s, bug.checked_unix_s or 0 if was_found else 0)
-    if bug.state == "came-back" or seen_unix_s > issue.closed_at.timestamp():
+    if bug.state in ("came-back", "fixed") or seen_unix_s > issue.closed_at.timestamp():
         words = f"Winnow has seen this again, in `{bug.back_build or bug.last_build}`."
         if bug.back_build not in (None, bug.last_build):
             words += f" The newest build that has shown it is `{bug.last_build}`."

@@ -1,6 +1,7 @@
 """In a browser, each page of a real farm agrees with the exit status of `winnow night`."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -58,3 +59,28 @@ def test_every_page_agrees_with_a_nights_exit_status(farm: LocalFarm, tmp_path: 
         names = [node.name for node in others]
         expect(page.locator("#coordinators .bad")).to_have_text(names, timeout=PATIENCE_MS)
         expect(page.locator("main")).to_contain_text("There are no workers")
+
+
+def test_the_pages_of_a_night_whose_build_does_not_start_agree_with_its_verdict(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    target = toy_target(tmp_path / "toy")
+    (target / "toy.py").write_text('raise SystemExit("x")')
+    told = as_json("night", target, "-t", "ring:4", "--count", "2", status=1)
+    assert "(0 clean, 2 failing" in told["headline"]
+    command = re.search("`winnow (fetch .*) run.trace`", " ".join(told["complaints"]))
+    assert command is not None
+    as_json(*command[1].split(), tmp_path / "run.trace")
+    url = farm.config().urls[0]
+    with browsing(url) as page:
+        sign_in(page, url, os.environ["WINNOW_TOKEN"])
+        expect(page.locator("#nights td")).to_contain_text(["2 runs", "2 failures"])
+        for path in ("/", "/jobs", f"/jobs/{told['job']}"):
+            page.goto(url + path)
+            text = page.inner_text("main")
+            assert not re.search(r"came to a verdict|\b0 runs|\(s\)", text), text
+        # The first machine that cannot start a build may be at fault, so its run is lost.
+        lost = sum(told["outcomes"].values()) - 2
+        assert (
+            page.locator(".tile:has-text('no verdict') b").all_inner_texts() == [f"{lost}"][:lost]
+        )
