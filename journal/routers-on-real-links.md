@@ -42,7 +42,7 @@ All namespaces of a machine share 1,024 neighbours, which the permanent entries 
 
 The routes still say how many next hops to look for, and explain a loss in the words that stored traces have. The probe's TTL and source port are set back at each hop, so that a loop repeats the same frame, also inside a tunnel.
 
-A veth delivers within the sender's system call, so a probe needs no wait. Older kernels may put that work off, so a loss counts only once a frame of Winnow's own has twice gone through the same queue behind it. A probe that comes out later than that takes the verdict from a violation.
+A veth delivers within the sender's system call, so a probe needs no wait. Older kernels may put that work off, so a loss counts only once a frame of Winnow's own has twice gone through the same queue behind it. A probe that comes out later than that takes the verdict from the run.
 
 ## What surprised us
 

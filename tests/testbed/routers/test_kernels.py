@@ -191,6 +191,20 @@ def test_a_change_that_the_kernel_does_not_announce_is_judged_too(tmp_path: Path
     )
 
 
+def test_a_router_whose_program_forwards_the_packets_is_neither_passed_nor_blamed(
+    tmp_path: Path,
+) -> None:
+    code = (
+        "from socket import *; import time; s = socket(AF_PACKET, SOCK_RAW, htons(0x800)); "
+        "s.bind(('eth2', 0x800)); "
+        "[(time.sleep(0.1), s.sendto(it, ('eth1', 0))) for it in iter(lambda: s.recv(99), b'')]"
+    )
+    for check in (REACH, 'invariants = ["isolation"]\nreach = [{ expect = "block" }]'):
+        text = TARGET % (f'{sys.executable} -c "{code}"', check)
+        summary = run(tmp_path, text, {"do": "settle", "wait": 1})
+        assert "after Winnow had taken it for lost" in summary.unjudged
+
+
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:
     script = f"{TUNNEL}; ip route add default via 192.0.2.{{{{ 3 - switch }}}} table 7; "
     violation = run(

@@ -47,7 +47,7 @@ class Cables:
         self._serial, self._awaited_end = 0, b""  # of the probe that a router has now
         self._caught: list[tuple[int, bytes]] = []
         self._have_asked_in_vain: set[int] = set()  # such a router keeps probes until the answer
-        self.complaint = ""
+        self._late_probe = ""  # says so, once one has come out after it was given up
         poller.watch(tap.fileno(), self.read)
 
     def cross(self, exit_: Place, frame: bytes) -> None:
@@ -156,14 +156,14 @@ class Cables:
         if self._awaited_end and frame.endswith(self._awaited_end):
             self._caught.append((place[1], frame[: -len(PROBE_END)] + PROBE_END))
         elif place[0] not in self._have_asked_in_vain:
-            self.complaint = self.complaint or (
+            self._late_probe = self._late_probe or (
                 f"router {place[0]} sent a host's packet on after Winnow had taken it for lost "
                 "(Winnow follows only what a kernel forwards at once, and unencrypted)"
             )
 
     @property
     def why_unfaithful(self) -> str:
-        return _LOST_FRAMES if self._tap.has_lost_frames else ""
+        return _LOST_FRAMES if self._tap.has_lost_frames else self._late_probe
 
     def close(self) -> None:
         self._poller.forget(self._tap.fileno())

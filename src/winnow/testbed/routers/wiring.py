@@ -247,7 +247,7 @@ class RouterWiring(ProcessWiring):
     def missed_calls(self) -> list[str]:
         stuck = (it.called for it in self._streams.values() if it.is_stuck)
         complaints = {stuck_complaint(it.channel, it.spec) for it in stuck if it}
-        return sorted({self._unrecorded, self._cables.complaint, *complaints} - {""})
+        return sorted({self._unrecorded, *complaints} - {""})
 
     def entrance(self, process: ProcessId) -> Entrance:
         return self._kernels[process.machine].entrance
