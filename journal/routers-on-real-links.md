@@ -19,7 +19,7 @@ Only the last design was built, so the others have arguments and no figures.
 - A receiver puts off its acknowledgement for 40 ms of real time. It does not if it gets a segment twice, so the last of each burst is sent twice.
 - With the machine's BBR, a sender paced its segments in real time, and 3 of 8 tests of long streams saw them out of order. Routers now start with Reno, and early segments are kept.
 - Timestamps, selective acknowledgements and window scaling are taken out of the handshake.
-- What a kernel sends into a link with no carrier never reaches Winnow, and only that kernel's timer would repeat it. Duplicate acknowledgements cannot hurry that, as Linux counts no more of them than it has segments out. So such a connection is reset. That is also what stored traces expect of a flap.
+- What a kernel sends into a link with no carrier never reaches Winnow, and only that kernel's timer would repeat it. Duplicate acknowledgements cannot hurry that, as Linux counts no more of them than it has segments out. So a connection between a link's own addresses is reset after a flap, as stored traces expect. Any other may take a detour. For ten seconds after a change, no time is skipped while such a one waits for that timer and has a route.
 - A signed segment cannot be made without the key. Such a session passes untouched, and a violation then gives no verdict.
 
 ## The kernel's other timers

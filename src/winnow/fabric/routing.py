@@ -23,7 +23,7 @@ from winnow.fabric.device import Effects, Forwarding, Rule
 from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
 from winnow.fabric.openflow.actions import OUTPUT, Action, Instructions
-from winnow.fabric.openflow.fields import IPV4_DST
+from winnow.fabric.openflow.fields import ETH_DST, IPV4_DST
 from winnow.fabric.openflow.match import Match
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Switches
@@ -226,8 +226,16 @@ class _Router:
             exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]
         if not exits:
             dropped = "no-entry" if not route else "not-forwarded" if route.ports else "drop-entry"
+        exits = [(port, self._as_it_leaves(port, copy)) for port, copy in exits]
         rule = route.as_rule() if route else None
         return Forwarding(exits, dropped=dropped, rule=rule, hashes_or_readdresses=True)
+
+    def _as_it_leaves(self, port: int, copy: Frame) -> Frame:
+        """Between routers a frame keeps its sender's headers. A host looks at the real address."""
+        is_for_a_host = (self._number, port) in self._network.wiring.host_at
+        return (
+            copy.with_field(ETH_DST, int.from_bytes(copy.original[:6])) if is_for_a_host else copy
+        )
 
     def _dead_ends_of(self, route: KernelRoute | None) -> list[int]:
         """Nothing comes out of a port with no carrier, or of one where nobody answers ARP."""

@@ -91,6 +91,17 @@ def test_routers_with_correct_routes_in_the_main_table_pass(tmp_path: Path) -> N
     assert summary.outcome.ending == "clean"
 
 
+def test_hosts_of_two_subnets_get_their_packets_at_their_own_mac_addresses(tmp_path: Path) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["hosts"][1]["ip"] = "10.0.1.2"
+    network["subnets"] = [
+        {"prefix": f"10.0.{at}.0/24", "gateway_mac": f"02:00:00:00:ff:0{at}"} for at in (0, 1)
+    ]
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    summary = run(tmp_path, TARGET % (ROUTE, REACH), {"do": "settle"}, spec=str(path))
+    assert summary.outcome.ending == "clean"
+
+
 def test_a_route_with_no_gateway_that_no_host_is_reached_by_costs_no_verdict(
     tmp_path: Path,
 ) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 from zlib import crc32
 
 import pytest
+from msgspec.structs import replace
 
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
@@ -26,7 +27,7 @@ TARGET = """
 [routers.files]
 "start.sh" = '''
 ip address add 192.0.2.{{ switch }}/32 dev lo
-{%% for link in links %%}
+{%% for link in links if link.port < 9 %%}
 ip route add {{ "192.0.2.%%d" | format(link.neighbour) if switch == 2 else "default" }} \\
   via {{ link.neighbour_address }}
 {%% endfor %%}
@@ -70,11 +71,11 @@ grace = 1
 LATER = {"do": "settle", "wait": 40}
 
 
-def run(folder: Path, *lines: object) -> Trace:
+def run(folder: Path, *lines: object, topology: Topology = LINE) -> Trace:
     (folder / "target.toml").write_text(TARGET % sys.executable)
     (scenario := folder / "scenario.jsonl").write_text("\n".join(map(json.dumps, lines)))
     target, out = load_target(folder), folder / "run.trace"
-    record(target, LINE, load_scenario(scenario, LINE, 1, target=target), out, Options())
+    record(target, topology, load_scenario(scenario, topology, 1, target=target), out, Options())
     return read_trace(out)
 
 
@@ -122,6 +123,30 @@ def test_a_stream_arrives_whole_and_in_order_in_skipped_time(
     assert heard_by_router_3(trace) == [*expected, "closed"]
     assert len(messages[-1].data) == 8 + 95 * 5000 + 1
     assert (trace.summary.warnings, trace.summary.why_real_time) == ((), "")
+
+
+@pytest.mark.parametrize("wait_s", [0, 2.5])
+def test_a_connection_between_loopbacks_takes_a_detour_when_its_link_fails(
+    tmp_path: Path, wait_s: float
+) -> None:
+    """In the longer wait, router 1 sends a message into the dead link."""
+
+    def reroute(router: int, neighbour: str) -> dict[str, object]:
+        words = f"ip route replace 192.0.2.{4 - router} via {neighbour}"
+        return {"do": "run", "replica": router, "command": words.split()}
+
+    trace = run(
+        tmp_path,
+        reroute(1, "100.64.1.19"),
+        reroute(3, "100.64.1.18"),
+        {"do": "link-down", "a": 1, "b": 3, "wait": 4},
+        reroute(1, "100.64.1.5") | {"wait": wait_s},
+        reroute(3, "100.64.2.6"),
+        LATER,
+        topology=replace(LINE, links=(*LINE.links, Link(1, 9, 3, 9))),
+    )
+    heard = [each.split()[:2] for each in heard_by_router_3(trace)]
+    assert heard == [*(["heard", str(at)] for at in range(6)), ["closed"]]
 
 
 def test_a_connection_that_is_reset_ends_so_at_its_far_end(tmp_path: Path) -> None:

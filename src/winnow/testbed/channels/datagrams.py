@@ -45,7 +45,6 @@ class PathToPort(NamedTuple):
     receiver: ProcessId
     far_stack: Stack
     port: int  # the receiver's
-    link: str = ""  # an address that tells apart several links between the same two
 
 
 class _Envelope(NamedTuple):
@@ -176,8 +175,7 @@ class Datagrams:
 
     def _deliver(self, entry: Slot, envelope: _Envelope, data: bytes) -> None:
         way, (source_host, source_port) = entry.way, envelope.source
-        link = way.link and source_host
-        back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port, link)
+        back = PathToPort(way.receiver, way.far_stack, way.sender, way.stack, source_port)
         if not (slot := self._slots.get(back)):
             if not (slot := self._reply_slots.pop(back, None)):
                 self._forget_closed_senders(back)

@@ -15,9 +15,11 @@ import socket
 from collections.abc import Collection, Mapping
 from contextlib import ExitStack, closing, suppress
 from functools import cached_property
+from ipaddress import ip_address
 from math import prod
 
 from winnow.fabric.routing import KernelRoute
+from winnow.protocols.packets import Packet
 from winnow.testbed.routers import kernel_tables
 from winnow.testbed.routers.kernel_tables import Interface, TableRoute
 from winnow.testbed.routers.plan import RouterPlan
@@ -135,13 +137,29 @@ class RouterKernel:
 
     def forget_tables(self) -> None:
         """Call it after a change. The tables are read again once they are needed."""
-        for name in ("addresses", "_interfaces", "_routes"):
+        for name in ("addresses", "_addresses", "_interfaces", "_routes"):
             vars(self).pop(name, None)
         self._spreads: dict[bytes, tuple[int, int]] = {}
 
     @cached_property
     def addresses(self) -> set[bytes]:
+        return {address for _, address in self._addresses}
+
+    @cached_property
+    def _addresses(self) -> set[tuple[int, bytes]]:
         return kernel_tables.addresses(self._near)
+
+    def is_of_port(self, address: bytes, port: int) -> bool:
+        return (_FIRST_INDEX + port, address) in self._addresses
+
+    def is_about_to_repeat(self, packet: Packet) -> bool:
+        """Whether the connection that sent this has something that it will send by a timer, and
+        has a route for that.
+        """
+        hosts = (str(ip_address(each)) for each in (packet.source, packet.dest))
+        details = self.inside.find_socket(*zip(hosts, packet.ports, strict=True))
+        is_repeating = details is not None and details.is_repeating
+        return is_repeating and any(it.hops and it.covers(packet.dest) for it in self._routes)
 
     @cached_property
     def _interfaces(self) -> dict[int, Interface]:

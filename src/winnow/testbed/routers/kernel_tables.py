@@ -21,7 +21,7 @@ _NEW_NEIGHBOUR, _DELETE_NEIGHBOUR, _GET_NEIGHBOUR = 28, 29, 30
 _MESSAGE_HEADER_BYTES = 16
 _LINK = struct.Struct("=4xiI4x")  # its index and its flags
 _MAC, _MASTER, _LINK_INFO, _KIND, _UP = 1, 10, 18, 1, 0x1
-_ADDRESS_HEAD_BYTES, _PEER_ADDRESS, _LOCAL_ADDRESS = 8, 1, 2
+_ADDRESS, _PEER_ADDRESS, _LOCAL_ADDRESS = struct.Struct("=4xi"), 1, 2
 _ROUTE = struct.Struct("=BBxxBxxBI")  # the family, the prefix's length, the table, the kind, flags
 _DESTINATION, _INTERFACE, _METRIC, _NEXT_HOPS, _TABLE, _NEXT_HOP_ID = 1, 4, 6, 9, 15, 30
 _NEXT_HOP = struct.Struct("=2xBBi")  # its flags, its weight less one, and its interface
@@ -114,10 +114,14 @@ def interfaces(kernel: socket.socket) -> dict[int, Interface]:
     return found
 
 
-def addresses(kernel: socket.socket) -> set[bytes]:
-    answers = _of_both_families(kernel, _GET_ADDRESS, _ADDRESS_HEAD_BYTES)
-    details = (_attributes_in(each[_ADDRESS_HEAD_BYTES:]) for each in answers)
-    return {each.get(_LOCAL_ADDRESS) or each.get(_PEER_ADDRESS, b"") for each in details}
+def addresses(kernel: socket.socket) -> set[tuple[int, bytes]]:
+    """Each comes after the index of its interface."""
+    found = set()
+    for address in _of_both_families(kernel, _GET_ADDRESS, _ADDRESS.size):
+        details = _attributes_in(address[_ADDRESS.size :])
+        own = details.get(_LOCAL_ADDRESS) or details.get(_PEER_ADDRESS, b"")
+        found.add((_ADDRESS.unpack_from(address)[0], own))
+    return found
 
 
 def live_routes(kernel: socket.socket) -> list[TableRoute]:

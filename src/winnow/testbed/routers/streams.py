@@ -36,7 +36,7 @@ _WINDOW_BYTES = 0xFFFF
 _SEGMENT_SIZE_OPTION, _USUAL_SEGMENT_BYTES = 2, 536
 _FIRST_WAIT_FOR_A_CALL_S, _FIRST_WAIT_S, _LONGEST_WAIT_S = 1.0, 0.2, 120.0  # all as in Linux
 _MOST_REPEATS_OF_A_CALL, _MOST_REPEATS = 6, 15
-_LONGEST_GAP_S = 2.0
+_LONGEST_GAP_S = 10.0
 
 
 def _distance(start: int, sequence: int) -> int:
@@ -92,6 +92,7 @@ class Called:
     spec: ChannelSpec
     exchange: Exchange
     at_s: float
+    is_routed: bool  # it is not between the addresses of one link, and so can take another path
 
 
 class Stream:

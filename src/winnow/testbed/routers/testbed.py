@@ -36,6 +36,7 @@ from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 
 _PROBINGS_IN_GRACE, _MOST_OF_THE_TIME = 8, 0.1
+_LONGEST_WAIT_FOR_A_KERNEL_S = 10.0  # after the last change to one
 _NO_ROOM_FOR_NEIGHBOURS = (
     "That may be only because the machine has dropped packets for lack of room for neighbours "
     "(raise `sysctl net.ipv4.neigh.default.gc_thresh3`, and the same for ipv6)"
@@ -125,6 +126,12 @@ class RouterTestbed(Testbed):
             self._probe_anew()
         self.wiring.tend_streams()
         return super().tend(flushes=flushes)
+
+    def _skip(self, longest_s: float) -> bool:
+        """A kernel's timer runs in real time, so none is skipped while one may mend a session."""
+        if self.now_s - self.changed_s < _LONGEST_WAIT_FOR_A_KERNEL_S and self.is_still:
+            self.is_still = not self.wiring.awaits_a_kernel()
+        return super()._skip(longest_s)
 
     @property
     def _probings_apart_s(self) -> float:

@@ -176,11 +176,17 @@ class RouterWiring(ProcessWiring):
         name = self._names.get(caller.ports[1], "")
         process = self._process_for(name)
         ends = ProcessId(caller.place[0], process), ProcessId(place[0], process)
+        is_routed = self._cables.far_end(place) != caller.place or not all(
+            self._kernels[end.place[0]].is_of_port(end.packet.source, end.place[1])
+            for end in stream.ends
+        )
         if not name:
-            return Called(0, ends, "", ChannelSpec(), self._bypass, self.poller.now_s)
+            return Called(0, ends, "", ChannelSpec(), self._bypass, self.poller.now_s, is_routed)
         spec = self._layout.channels[name]
         spec = ChannelSpec(port=spec.port) if spec.tls else spec
-        return Called(next(self.numbers), ends, name, spec, self.exchange, self.poller.now_s)
+        return Called(
+            next(self.numbers), ends, name, spec, self.exchange, self.poller.now_s, is_routed
+        )
 
     def _note_need(self, stream: Stream) -> None:
         self._in_need[stream] = None
@@ -210,14 +216,22 @@ class RouterWiring(ProcessWiring):
         """`tend_streams` is called earlier in the loop, so that what it sends is flushed."""
 
     def sever(self, place: Place) -> list[Stream]:
-        """Silently ends the connections between the two ends of a link that has failed. The caller
+        """Silently ends the connections between the addresses of a link that has failed. The caller
         must reset them later. A kernel would repeat what it has lost there only in real time.
         """
-        ends = [place, self._cables.far_end(place)]
-        streams = [it for it in self._streams.values() if [end.place for end in it.ends] == ends]
+        fixed = (it for it in self._streams.values() if it.called and not it.called.is_routed)
+        streams = [it for it in fixed if it.ends[0].place == place]
         for stream in streams:
             stream.sever()
         return streams
+
+    def awaits_a_kernel(self) -> bool:
+        """Whether a router is about to repeat what it sent into a dead link, or had no route for.
+        Winnow has never seen that, and so cannot repeat it in the router's place.
+        """
+        routed = (it for it in self._streams.values() if it.called and it.called.is_routed)
+        ends = (end for stream in routed for end in stream.ends)
+        return any(self._kernels[end.place[0]].is_about_to_repeat(end.packet) for end in ends)
 
     def reset(self, line: Line) -> bool:
         recorded = (it for it in self._streams.values() if it.called and it.called.channel)

@@ -30,7 +30,7 @@ _PEER_ADDRESS, _LOCAL_ADDRESS, _DESTINATION, _INTERFACE = 1, 2, 1, 4
 _IPV4_SETTINGS, _IGNORE_ROUTES_WITH_LINKDOWN, _IPV6_ADDRESS_MODE, _NO_OWN_ADDRESS = 1, 29, 8, 1
 _UP, _NO_ARP, _LARGEST_MTU = 0x1, 0x80, 0xFFFF
 _ETHTOOL, _SET_CHECKSUM_OFFLOAD = 0x8946, 0x17
-_KEEPALIVE = 2  # among the timers of a socket
+_KEEPALIVE, _REPEATS = 2, (1, 4)  # among the timers of a socket
 _LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
 _ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
 # The state of a socket that waits for callers: TCP_LISTEN, and for UDP, TCP_CLOSE.
@@ -41,6 +41,7 @@ class SocketDetails(NamedTuple):
     unread_bytes: int
     inode: int
     keepalive_in_s: float = inf  # until it next probes its peer, if it has SO_KEEPALIVE
+    is_repeating: bool = False  # it waits for a timer, to send something again
 
 
 class FarEnd(NamedTuple):
@@ -161,12 +162,14 @@ def find_socket(kernel: socket.socket, own: Address, peer: Address) -> SocketDet
     """The TCP socket that would get a packet from `peer` to `own`. That is the listener if there is
     no such connection. Raises FileNotFoundError if there is none.
     """
-    query = struct.pack("=BB2xI", socket.AF_INET, socket.IPPROTO_TCP, _ANY_STATE)
-    hosts = socket.inet_aton(own[0]), socket.inet_aton(peer[0])
+    family = socket.AF_INET6 if ":" in own[0] else socket.AF_INET
+    query = struct.pack("=BB2xI", family, socket.IPPROTO_TCP, _ANY_STATE)
+    hosts = socket.inet_pton(family, own[0]), socket.inet_pton(family, peer[0])
     query += struct.pack(">HH16s16s4x", own[1], peer[1], *hosts) + _ANY_COOKIE
     (answer,) = ask(kernel, _SOCKETS_BY_FAMILY, 0, query)
     timer, expires_ms, unread_bytes, inode = struct.unpack_from("=2xB49xII8xI", answer)
-    return SocketDetails(unread_bytes, inode, expires_ms / 1000 if timer == _KEEPALIVE else inf)
+    keepalive_in_s = expires_ms / 1000 if timer == _KEEPALIVE else inf
+    return SocketDetails(unread_bytes, inode, keepalive_in_s, timer in _REPEATS)
 
 
 def waiting_ports(kernel: socket.socket, protocol: int, *families: int) -> set[int]:
