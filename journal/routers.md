@@ -86,4 +86,4 @@ A farm of two workers on two cores made these results of the failures of seeds 3
 
 A test of orderings failed once while this was built. Its trace showed the first input at 1.08 s and the OPEN of one session at 1.12 s: a ring is correct with one session down, so the start had ended too soon.
 The start now waits, for at most `grace`, until a call has crossed each link, and has lasted half a second.
-Without that half second, 1 start of BIRD in 12 had two routers call each other at once and both hang up.
+Without that half second, 1 start of BIRD in 12 had two routers call each other at once and both hang up. BIRD also waits up to 3 s at times before its first UPDATE, so a session that has only greeted must last 4 s.

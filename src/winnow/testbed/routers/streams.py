@@ -37,6 +37,7 @@ _SEGMENT_SIZE_OPTION, _USUAL_SEGMENT_BYTES = 2, 536
 _FIRST_WAIT_FOR_A_CALL_S, _FIRST_WAIT_S, _LONGEST_WAIT_S = 1.0, 0.2, 120.0  # all as in Linux
 _MOST_REPEATS_OF_A_CALL, _MOST_REPEATS = 6, 15
 _LONGEST_GAP_S = 10.0
+_GREETINGS, _SHORTEST_SESSION_S, _LONGEST_SILENCE_S = 2, 0.5, 4.0
 
 
 def _distance(start: int, sequence: int) -> int:
@@ -57,7 +58,7 @@ class _Sender:
         self.unread = bytearray()  # what has been taken, and waits at a link that is silent
         self.early: list[Segment] = []
         self.give_up_at_s = inf  # on the segment that those wait for
-        self.has_spoken = False
+        self.messages = 0  # that have been delivered
         self.ending = 0  # FIN or RESET, once it has sent that
         self.fin_at: int | None = None  # once Winnow has sent that on
         self.repeat_at_s, self.repeats = inf, 0
@@ -128,7 +129,15 @@ class Stream:
     def holds_news(self) -> bool:
         """Whether a message is held that is not the first in its direction."""
         ends = zip(self.ends, self._flows, strict=False)
-        return any(flow.channel.held and end.has_spoken for end, flow in ends)
+        return any(flow.channel.held and end.messages for end, flow in ends)
+
+    def is_established(self, now_s: float) -> bool:
+        """Two routers that call each other at once may both hang up, so a session must last. And
+        one may take seconds after its greetings before it says anything.
+        """
+        has_talked = all(end.messages > _GREETINGS for end in self.ends)
+        wait_s = _SHORTEST_SESSION_S if has_talked else _LONGEST_SILENCE_S
+        return self.called is not None and now_s - self.called.at_s >= wait_s
 
     def take(self, side: int, place: Place, packet: Packet, segment: Segment) -> None:
         """Takes a segment on the first link that it crosses. The caller's side is 0."""
@@ -224,7 +233,7 @@ class Stream:
 
     def _deliver(self, end: _Sender, message: bytes) -> None:
         end.waiting += message
-        end.has_spoken = True
+        end.messages += 1
         self._on_need(self)
 
     def _send(

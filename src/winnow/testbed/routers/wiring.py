@@ -34,7 +34,6 @@ from winnow.trace.targets.processes import ChannelSpec
 
 _SIGNATURE_OPTIONS = (19, 29)  # TCP-MD5 and TCP-AO
 _UDP_HEADER_BYTES = 8
-_LASTING_CALL_S = 0.5
 _MOST_LANES = 4096  # a process may send each datagram from a new socket
 
 
@@ -244,9 +243,8 @@ class RouterWiring(ProcessWiring):
 
     @property
     def has_links_without_a_session(self) -> bool:
-        """Two routers that call each other at once may both hang up, so a call must last."""
         for stream in self._streams.values():
-            if stream.called and self.poller.now_s - stream.called.at_s >= _LASTING_CALL_S:
+            if stream.is_established(self.poller.now_s):
                 self._uncalled_ports -= {end.place for end in stream.ends}
         return bool(self._uncalled_ports)
 
