@@ -53,4 +53,19 @@ An audit hook in the preloaded library hears of each uncaught exception, and lea
 
 A log that is only for errors and one that has moved look alike. So if a log has had no line, the other text files that the run has written in its folder are searched too. A forbidden line there costs the verdict. All that an image writes lies in that folder, so its shipped log now counts. A log that has moved to syslog, or out of the run's folder, is still not found.
 
+## What an independent attempt found
+
+| Find at 4395c038 | What was done |
+|---|---|
+| An unfixed build was called fixed if its child's handler exited with 0, and a child's fault passed if its handler raised SIGKILL, or if it was Go's | Each now counts |
+| So was a build that had only put its deliberate exit under a supervisor | On another build, a child's failing exit counts if it has the recorded message |
+| Two bugs were one if C++'s templates, or a stripped static C library, filled the top three frames | The first are skipped. Of the second, eight more frames count |
+| Two segfaults by ctypes are one without `faulthandler` | Left. Their stacks are equal, and to switch it on would change every abort's log |
+| A helper that dies of SIGILL on purpose keeps a controller from starting | Left. To excuse the faults of a start would excuse the commonest crash of a restart |
+| A fault during `controller-stop` passes with a warning | Left, as an exit then has never counted |
+
+## Random words
+
+The proof that a word is random began anew after six misses, so a rare crash never finished it. Its sightings now add up over the replays of a trace. It takes as many as before.
+
 **Tests.** `tests/trace/test_stacks.py`, `tests/fixes/test_similar_crashes.py`, `tests/replay/test_crash_remarks.py`.

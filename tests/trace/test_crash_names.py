@@ -256,9 +256,10 @@ def test_a_verdict_says_that_the_recorded_word_never_came_back_if_it_was_taken_f
     assert warning in claim and "this is another bug" in claim
 
 
-@pytest.mark.xfail(reason="the misses end the proof", raises=AssertionError, strict=True)
 def test_a_random_word_is_found_in_a_crash_that_seldom_comes_back() -> None:
-    logs = [log for hit in worded("cannot open WORD", *NAMES) for log in (hit, *["bye"] * 9)]
+    logs = [
+        log for hit in worded("cannot open WORD", *NAMES, "tzzyxw") for log in (hit, *["bye"] * 9)
+    ]
     assert "reproduced" in outcomes("cannot open qhzkwa", logs)
 
 

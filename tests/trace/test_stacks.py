@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.minimize.toy import cuts, make_target, winnow
+from tests.minimize.toy import cuts, failure, make_target, winnow
 from tests.testbed.verdict.test_logged_violations import judged
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.crash import crash_violation
@@ -46,6 +46,8 @@ FUNCTION handle(int signal_number) {
     if (*handling == 'k') kill(getpid(), signal_number), sleep(1);
     if (*handling == 'a') abort();
     if (*handling == 'e') _exit(3);
+    if (*handling == '0') _exit(0);
+    if (*handling == '9') raise(SIGKILL);
 }
 FUNCTION reroute(void) { %s *nothing = 1; sink++; }
 FUNCTION expire(void) { *nothing = 2; sink++; }
@@ -128,7 +130,7 @@ def text_of(violation: Violation) -> str:
     return violation.witnesses[0].text
 
 
-@pytest.mark.parametrize("handling", ["-", "return", "raise", "kill", "abort", "exit"])
+@pytest.mark.parametrize("handling", ["-", "return", "raise", "kill", "abort", "exit", "0", "9"])
 def test_a_segfault_is_known_by_its_function_whatever_its_handler_does(
     crash: Crash, toy: str, handling: str
 ) -> None:
@@ -198,6 +200,17 @@ def test_an_assertion_is_one_crash_whatever_its_handler_prints_after_it(
     assert not same_violation(recorded, crash(toy, "b", "raise", 0))
 
 
+@pytest.mark.parametrize("bug", ["map->count(1)", "std::map<int, int>().at(1)"])
+@pytest.mark.parametrize("crash", ["skipped time"], indirect=True)
+def test_the_templates_of_cpps_library_do_not_name_a_crash(
+    crash: Crash, tmp_path: Path, bug: str
+) -> None:
+    source = f"#include <map>\nstd::map<int, int> *map; int main() {{ return {bug}; }}"
+    compiler = ["g++", "-static-libstdc++", "-xc++", "-", "-o", str(tmp_path / "toy")]
+    subprocess.run(compiler, input=source, text=True, check=True)
+    assert text_of(crash(tmp_path / "toy")).endswith("(in main)")
+
+
 def test_a_segfault_of_python_is_known_by_the_function_that_faulthandler_prints(
     crash: Crash,
 ) -> None:
@@ -249,6 +262,16 @@ def test_the_death_of_a_supervisors_child_is_a_crash(
         assert winnow("replay", trace, "--real-time")[1]["reproduced"]
     else:
         assert not summary.violation and "in reroute" in " ".join(summary.warnings)
+
+
+@pytest.mark.parametrize(("message", "is_hit"), [("no route", True), ("usage", False)])
+def test_a_build_that_has_only_put_its_exit_under_a_supervisor_still_has_it(
+    tmp_path: Path, message: str, is_hit: bool
+) -> None:
+    old = make_target(tmp_path / "old", "def react(switch): sys.exit('no route')")
+    new = make_target(tmp_path / "new", f"def react(switch): os.system('echo {message}; exit 1')")
+    answer = winnow("replay", failure(tmp_path, old, 1, "ring:4"), "--target", new)
+    assert answer[0] == answer[1]["reproduced"] == is_hit
 
 
 def segfault(*functions: str, checksum: str = "old") -> Violation:

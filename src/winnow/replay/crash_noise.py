@@ -51,6 +51,8 @@ class CrashNoise:
         self._assumed: Templates = noted
         self._said: StarredWords = set()  # by the earlier runs of its inputs
         self._proven: dict[str | None, tuple[Templates, StarredWords]] = {}  # by the inputs
+        # Those of each proof that is under way. A rare crash takes many replays to give enough.
+        self._sightings: dict[tuple[str | None, Templates], list[StarredWords]] = {}
         self._holds_for_whole: dict[Templates, bool] = {noted: True}
         self._steady: list[Violation] = []  # other crashes, whose words came again unchanged
 
@@ -75,17 +77,25 @@ class CrashNoise:
         if not (seen and (supposed := self._supposed_for(seen))):
             return first
         other_log, self._assumed = log and log.with_name(f"{log.name}.again"), supposed
-        self._said, said = set(), [starred_words(seen.witnesses[0], supposed)]
+        self._said, said = set(), self._sightings.pop((identity, supposed), [])
+        said.append(starred_words(seen.witnesses[0], supposed))
         try:
-            last = self._never_twice(lambda: run(inputs, other_log), said)
+            last = self._sight_often(lambda: run(inputs, other_log), said)
             if said[1:2] == said[:1]:
                 self._steady.append(seen)
-            if last and supposed not in self._holds_for_whole:
-                whole = last if inputs is None else self._never_twice(lambda: run(None, None), [])
-                self._holds_for_whole[supposed] = whole is not None
-            if not (last and self._holds_for_whole[supposed]):
+            if (is_random := self._is_random(said)) is not False:
+                self._sightings[identity, supposed] = said
+            if is_random and supposed not in self._holds_for_whole:
+                whole = self._sightings.setdefault((None, supposed), [])
+                self._sight_often(lambda: run(None, None), whole)
+                if (holds := self._is_random(whole)) is not None:
+                    self._holds_for_whole[supposed] = holds
+            if not (is_random and self._holds_for_whole.get(supposed)):
                 return first
             self._proven[identity] = supposed, set().union(*said)
+            del self._sightings[identity, supposed]
+            if not last:
+                return first
             if log and other_log:
                 other_log.replace(log)
             return last
@@ -127,28 +137,28 @@ class CrashNoise:
         is_near = bool(supposed) and same_violation(recorded, _with_noise(seen, supposed))
         return supposed if is_near and self._holds_for_whole.get(supposed, True) else ()
 
-    def _never_twice(self, run: Callable[[], Attempt], said: list[StarredWords]) -> Attempt | None:
-        """Runs until the assumed noise has been seen often enough, and gives the last run. Gives
-        None as soon as one of its words comes again, or if the crash stays away.
-
-        It adds the words of each run to `said`.
+    def _sight_often(self, run: Callable[[], Attempt], said: list[StarredWords]) -> Attempt | None:
+        """Adds the words of further runs to `said`, until those decide or the crash stays away.
+        Gives the last run, if that had the crash.
         """
-        assert self._recorded
-        recorded, misses = starred_words(self._recorded.witnesses[0], self._assumed), 0
-        while misses < _MOST_MISSES_IN_A_ROW and self.may_repeat():
+        last, misses = None, 0
+        while (
+            self._is_random(said) is None and misses < _MOST_MISSES_IN_A_ROW and self.may_repeat()
+        ):
             attempt = run()
-            if attempt.outcome != "reproduced" or not attempt.violation:
-                misses += 1
-                continue
-            words = starred_words(attempt.violation.witnesses[0], self._assumed)
-            is_new = bool(words) and words.isdisjoint(recorded.union(*said))
-            said.append(words)
-            if not is_new:
-                return None
-            if len(said) == SIGHTINGS:
-                return None if self._stands_out(recorded, set().union(*said)) else attempt
-            misses = 0
-        return None
+            last, misses = None, misses + 1
+            if attempt.outcome == "reproduced" and attempt.violation:
+                said.append(starred_words(attempt.violation.witnesses[0], self._assumed))
+                last, misses = attempt, 0
+        return last
+
+    def _is_random(self, said: list[StarredWords]) -> bool | None:
+        """None while there are too few sightings to tell."""
+        assert self._recorded
+        recorded = starred_words(self._recorded.witnesses[0], self._assumed)
+        if not all(said) or len(recorded.union(*said)) < len(recorded) + sum(map(len, said)):
+            return False
+        return None if len(said) < SIGHTINGS else not self._stands_out(recorded, set().union(*said))
 
     def _stands_out(self, recorded: StarredWords, said: StarredWords) -> bool:
         """Whether a recorded word lacks a trait that all the words in its place have shared."""

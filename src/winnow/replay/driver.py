@@ -116,6 +116,8 @@ class Replayer:
             failed = frozenset(trace.summary.failed_inputs)
             failures = RecordedFailures(failed, trace.summary.warnings)
             options = replace(options, may_fail=failures)
+            if trace.summary.violation and trace.summary.violation.invariant == "crash":
+                options = replace(options, sought_crash=trace.summary.violation)
         self._trace = trace
         self._target = target or recorded
         self._must_upgrade = bool(self._target.upgrade_from) and self._target is not recorded
@@ -189,7 +191,7 @@ class Replayer:
         if self._target == self._trace.header.target:
             return self._attempt(None, None, False, False).violation
         with suppress(BadInputError, ControllerError):
-            options = replace(self._options, may_fail=None)
+            options = replace(self._options, may_fail=None, sought_crash=None)
             return Replayer(self._trace, options=options)._end_of_the_whole()
         return None
 

@@ -36,6 +36,7 @@ from winnow.testbed.processes.tracebacks import TracebackWatch
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
 from winnow.testbed.system.addresses import ProcessId
+from winnow.testbed.system.deaths import Death
 from winnow.testbed.system.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.system.poller import Poller
 from winnow.testbed.wire.exchange import Exchange
@@ -44,6 +45,7 @@ from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason
+from winnow.trace.sameness import has_a_message, has_its_ending
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -158,6 +160,7 @@ class Deployment:
             self._connect,
             self._disconnect,
             self._note_exit,
+            self._is_sought,
         )
         patience_s = min(2 * target.check.grace_s, target.check.startup_s / 2)
         self.proxy = Proxy(wiring, self.machines, self.exchange, self._has_come_up, patience_s)
@@ -262,6 +265,25 @@ class Deployment:
         holders = self._office_holders.items()
         self._office_holders = {role: each for role, each in holders if each != member.id}
 
+    def _crash_of(self, member: Member, death: Death) -> Violation:
+        assert member.process
+        log, pattern = list(member.process.log), self.target.check.crash_name or ""
+        name = member.id.name if self.target.processes else ""
+        stale_lines = len(log) - member.process.fresh_lines
+        return crash_violation(
+            member.id.machine, death.status, log, name, stale_lines, pattern, death.stack
+        )
+
+    def _is_sought(self, member: Member, death: Death) -> bool:
+        """Another build may have put the crashing program under a supervisor. But helpers fail all
+        the time, so a plain exit counts only with the recorded message.
+        """
+        sought = self.options.sought_crash
+        if not sought or member.is_stopping or not (death.stack or has_a_message(sought)):
+            return False
+        member.read_logs()
+        return has_its_ending(sought, self._crash_of(member, death))
+
     def _note_exit(self, member: Member) -> None:
         process = member.process
         assert process and process.exit_status is not None
@@ -273,13 +295,8 @@ class Deployment:
             return
         failure = f"{member} {process.ending_and_last_line}"
         is_first = not (self.crash or self.proxy.is_starting_up)
-        name = member.id.name if self.target.processes else ""
         log, status = list(process.log), process.exit_status
-        stale_lines = len(log) - process.fresh_lines
-        pattern = self.target.check.crash_name or ""
-        violation = crash_violation(
-            member.id.machine, status, log, name, stale_lines, pattern, process.stack
-        )
+        violation = self._crash_of(member, Death(status, process.stack))
         process.tail.clear()
         process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.trace.seeds import Seed
+from winnow.trace.violation import Violation
 
 
 class Options(Struct, frozen=True):
@@ -19,6 +20,8 @@ class Options(Struct, frozen=True):
     follows_real_frames: bool = False  # which `open_run` copies from the header too
     flushes_lines: bool = False  # and this
     sees_children_die: bool = False  # and this
+    # In a replay on another build, the recorded crash. It then counts in any child process too.
+    sought_crash: Violation | None = None
     # Whether nothing may trace the controller only to read its crashes, so that a debugger can.
     is_debugged: bool = False
     # In a replay on the recorded build, when that was recorded. Any newer code is not that build.

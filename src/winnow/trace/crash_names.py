@@ -131,7 +131,8 @@ def noise_in_words(recorded: Witness, seen: Witness) -> str:
                 f'The recorded words "{line}" did not come back. Replays said "{template}", with '
                 "new words each time. If the recorded words are not random, this is another bug."
             )
-    if now.stack and compare_stacks(then.stack, now.stack) == "cannot tell" and not now.declared:
+    has_a_place = now.stack and (now.stack.frames or now.stack.doubt)
+    if has_a_place and compare_stacks(then.stack, now.stack) == "cannot tell" and not now.declared:
         doubts = (
             it.stack.doubt if it.stack else "the recording has no stack" for it in (then, now)
         )

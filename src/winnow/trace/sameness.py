@@ -29,8 +29,9 @@ from winnow.trace.crash_names import (
     is_one_overflow,
     is_shown_to_be_another,
     noise_in_words,
+    with_remarks,
 )
-from winnow.trace.crashes import has_no_words_of_its_own, without_lambdas_numbers
+from winnow.trace.crashes import digest_of, has_no_words_of_its_own, without_lambdas_numbers
 from winnow.trace.stacks import compare_stacks
 from winnow.trace.violation import BEFORE_DETAIL, NAMED_BY_WORDS, Violation, Witness
 
@@ -63,6 +64,19 @@ def may_be_same_crash(recorded: Violation, seen: Violation) -> bool:
     then, now = recorded.witnesses[0], seen.witnesses[0]
     stacks = (each.last_words.stack if each.last_words else None for each in (then, now))
     return compare_stacks(*stacks) == "similar" or has_no_words_of_its_own(then, now)
+
+
+def has_a_message(crash: Violation) -> bool:
+    words = crash.witnesses[0].last_words
+    return bool(words and (words.new_lines or (words.names and not words.is_stale)))
+
+
+def has_its_ending(recorded: Violation, seen: Violation) -> bool:
+    """Whether a crash is the recorded one, if it does not matter what else it has logged."""
+    words = seen.witnesses[0].last_words
+    return same_violation(
+        recorded, with_remarks(seen, map(digest_of, words.new_lines if words else ()))
+    )
 
 
 def is_similar_crash(recorded: Violation, seen: Violation) -> bool:

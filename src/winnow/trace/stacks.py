@@ -36,12 +36,13 @@ class CallStack(Struct, frozen=True, omit_defaults=True):
     frames: tuple[StackFrame, ...] = ()  # the program's own, the innermost first
     is_overflow: bool = False  # then they are the frames that repeat, in the order of their names
     doubt: str = ""  # why there are none
+    unsure: int = 0  # so many of them may be the C library's
 
     @property
     def top(self) -> list[StackFrame]:
         """One frame for each of the first functions, however often that calls itself."""
         firsts = {str(frame): frame for frame in reversed(self.frames)}
-        return sorted(firsts.values(), key=self.frames.index)[:TOP_FRAMES]
+        return sorted(firsts.values(), key=self.frames.index)[: TOP_FRAMES + self.unsure]
 
     @property
     def function(self) -> str:
@@ -49,7 +50,7 @@ class CallStack(Struct, frozen=True, omit_defaults=True):
         return next((frame.function for frame in self.top if frame.function), "")
 
     def __str__(self) -> str:
-        names = [*map(str, self.top)]
+        names = [*map(str, self.top[:TOP_FRAMES])]
         if self.is_overflow:
             return f"a stack overflow in {', '.join(names)}"
         return f"in {', called by '.join(names)}" if names else ""

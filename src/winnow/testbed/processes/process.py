@@ -117,7 +117,9 @@ class Process:
         if self.exit_status is None:
             return "did not end in time"
         if self.exit_status < 0:
-            return f"was killed by signal {-self.exit_status}"
+            place = f" {self.stack}" if self.stack and self.stack.frames else ""
+            note = " (a child's fault counts too)" if place and self.ends_with_any_death else ""
+            return f"was killed by signal {-self.exit_status}{place}{note}"
         return f"exited with status {self.exit_status}"
 
     @property
@@ -230,8 +232,12 @@ class Process:
             while self._is_watched and _is_readable(self._lifeline.fileno(), 0):
                 self._serve_lifeline()
             if self.ends_with_any_death and (deaths := self.deaths.all):
-                self.kill()
-                self.exit_status = deaths[0].status
+                self.end_with(deaths[0].status)
+
+    def end_with(self, status: int) -> None:
+        """Takes the end of one of the command's processes for that of the command."""
+        self.kill()
+        self.exit_status = status
 
     def _await(self, descriptor: int) -> None:
         deadline_s = time.monotonic() + _REAPER_PATIENCE_S

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
+from winnow.testbed.system.deaths import Death
 
 
 @dataclass(eq=False)
@@ -20,6 +21,7 @@ class Supervisor:
     on_started: Callable[[Member], None]
     on_killed: Callable[[list[Member]], None]
     on_exit: Callable[[Member], None]  # is called for a process that has exited by itself
+    is_sought: Callable[[Member, Death], bool]  # whether a child's end is the crash of a replay
 
     def __post_init__(self) -> None:
         self.members = [each for machine in self.machines for each in machine.members.values()]
@@ -88,11 +90,19 @@ class Supervisor:
                 self.start_together([member])
 
     def _note_deaths(self, member: Member) -> None:
-        if (process := member.process) and process.deaths.dying:
+        if not (process := member.process) or not (process.deaths.dying or process.deaths.failures):
+            return
+        endings = [Death(status, None) for status in dict.fromkeys(process.deaths.failures)]
+        process.deaths.failures.clear()
+        if process.deaths.dying:
             process.see_deaths_out()
-            for status, stack in () if process.ends_with_any_death else process.deaths.all[:1]:
-                how = f"signal {-status}" if status < 0 else "a fault"
-                self.warnings[f"a process of {member} died of {how} {stack}".rstrip()] = None
+            endings += process.deaths.all[-1:]
+        for death in endings:
+            if process.exit_status is None and member.is_alive and self.is_sought(member, death):
+                process.end_with(death.status)
+            elif death.stack and not process.ends_with_any_death:
+                how = f"signal {-death.status}" if death.status < 0 else "a fault"
+                self.warnings[f"a process of {member} died of {how} {death.stack}".rstrip()] = None
 
     def mark_logs(self) -> None:
         """Notes that a group of inputs begins, which all that has been logged so far is before."""

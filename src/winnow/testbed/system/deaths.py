@@ -24,7 +24,7 @@ UNREAD = CallStack(doubt="Winnow could not read its stack")
 
 class Death(NamedTuple):
     status: int  # negative for a signal; otherwise the fault's handler has exited with it
-    stack: CallStack
+    stack: CallStack | None  # None for an exit with no fault
 
 
 class Deaths:
@@ -34,12 +34,15 @@ class Deaths:
         self._statuses: dict[int, int] = {}  # by the process's id, as are the stacks
         self._stacks: dict[int, CallStack] = {}
         self.dying: list[int] = []  # the processes that nobody has waited for yet
+        self.failures: list[int] = []  # the statuses of the latest exits with no fault
 
     def feed(self, line: bytes) -> None:
         match line.split(b" ", 2):
             case [b"dying", pid, status]:
                 self._statuses.setdefault(int(pid), int(status))
                 self.dying.append(int(pid))
+            case [b"failing", _, status]:
+                self.failures.append(int(status))
             case [b"stack", pid, found]:
                 with suppress(msgspec.DecodeError):
                     self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=CallStack))

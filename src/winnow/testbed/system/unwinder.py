@@ -23,10 +23,16 @@ from pathlib import Path
 _OWN, _OVERFLOW, _SENT = range(3)  # the origins of a signal
 _STACK_POINTER, _COUNTER = 7, 16  # among the registers
 _MOST_FRAMES, _MOST_TOLD = 512, 32
+_LONGEST_NAME = 200
 _MEMORY = 0
+_GO_PANIC, _GO_SECTION = 2, b"Go\0\0"  # its status, and the owner of a note in its programs
 # These only pass a fault on, or differ between processors, as __strlen_avx2 and __strlen_evex do.
 _SYSTEM_FILE = re.compile(r"(?:ld|lib(?:c|m|pthread|gcc_s|stdc\+\+|c\+\+(?:abi)?|\w*san))[.-]")
-_SYSTEM_FUNCTION = re.compile(r"__|(?:abort|raise|gsignal|kill|pthread_kill)$")
+_SYSTEM_FUNCTION = re.compile(
+    r"__|_IO_|(?:_start|abort|raise|gsignal|kill|pthread_kill|malloc_printerr|_int_\w+)$"
+    r"|(?:std|core|alloc)::"
+)
+_DEEPEST_IN_THE_C_LIBRARY = 8
 _RETURN_FROM_A_HANDLER = b"\x48\xc7\xc0\x0f\0\0\0\x0f\x05"  # the call of rt_sigreturn
 
 
@@ -46,6 +52,7 @@ class _Process:
         self._finders = (c_void_p * 4)(*[ctypes.cast(self._finds_nothing, c_void_p)] * 2)
         self._session = c_void_p(self._libdw.dwfl_begin(self._finders))
         self._files = _mapped_files(thread)
+        self.has_a_c_library = any(_SYSTEM_FILE.match(file.name) for file in self._files)
         for file in self._files:
             words = os.fsencode(file.name), os.fsencode(file.path), -1, c_uint64(file.start), False
             module = file.path.is_file() and self._libdw.dwfl_report_elf(self._session, *words)
@@ -121,6 +128,11 @@ def _mapped_files(thread: int) -> list[_File]:
     return files
 
 
+def _start_of(thread: int) -> bytes:
+    with Path(f"/proc/{thread}/exe").open("rb") as program:
+        return program.read(1 << 13)
+
+
 @cache
 def _checksum(path: Path) -> str:
     checksum = 0
@@ -140,10 +152,18 @@ def _plain(symbol: bytes) -> str:
         demangle = ctypes.CDLL("libstdc++.so.6")["__cxa_demangle"]
         demangle.restype = c_char_p
         name = (name.startswith(b"_Z") and demangle(name, None, None, None)) or name
-    return name.decode(errors="replace")[:200]
+    return name.decode(errors="replace")
 
 
-def read_stack(facts: list[int], is_exiting: bool) -> dict[str, object] | None:
+def _own_name(function: str) -> str:
+    """Leaves out the arguments of a function of C++, and the type that a template's begins with."""
+    name, count = function, 1
+    while count:
+        name, count = re.subn(r"<[^<>]*>", "", name)
+    return re.split(r" (?!new|delete)", re.split(r"[(<]", name)[0].strip())[-1]
+
+
+def read_stack(facts: list[int], exit_status: int | None) -> dict[str, object] | None:
     thread, origin, caught_at, caught_origin, *registers = facts
     process = _Process(thread)
     if not _read(registers[_COUNTER], 1):  # it has called a bad pointer, so begin at the caller
@@ -155,8 +175,10 @@ def read_stack(facts: list[int], is_exiting: bool) -> dict[str, object] | None:
     addresses = process.unwind(registers)
     if caught_at in addresses[1:] and caught_at:
         addresses, origin = addresses[addresses.index(caught_at, 1) :], caught_origin
-    elif is_exiting:
-        return None
+    elif exit_status is not None:
+        # Go leaves its handler before it panics. Its log has the stack.
+        is_go = exit_status == _GO_PANIC and _GO_SECTION in _start_of(thread)
+        return {} if is_go else None
     if origin == _SENT:
         return {"doubt": "the signal was sent to it, and found it just anywhere"}
     frames = []
@@ -164,21 +186,24 @@ def read_stack(facts: list[int], is_exiting: bool) -> dict[str, object] | None:
         if _RETURN_FROM_A_HANDLER in _read(address, len(_RETURN_FROM_A_HANDLER) + 1):
             break  # a timer's handler, say, which may have interrupted anything
         function, file, *_ = frame = process.frame_at(address)
-        if not (_SYSTEM_FILE.match(file) or _SYSTEM_FUNCTION.match(function)):
-            frames.append(frame)
+        if not (_SYSTEM_FILE.match(file) or _SYSTEM_FUNCTION.match(_own_name(function))):
+            frames.append((function[:_LONGEST_NAME], *frame[1:]))
     if not any(file for _, file, *_ in frames):
         return {"doubt": "its stack has no frame of the program's own files"}
     cycle = [frame for frame, times in Counter(frames).items() if times > 2]
     if origin == _OVERFLOW and cycle:
         return {"frames": sorted(cycle)[:_MOST_TOLD], "is_overflow": True}
-    return {"frames": [*dict.fromkeys(frames)][:_MOST_TOLD]}
+    # A static program that is stripped does not show where its C library ends.
+    is_unsure = not (frames[0][0] or process.has_a_c_library)
+    unsure = _DEEPEST_IN_THE_C_LIBRARY * is_unsure
+    return {"frames": [*dict.fromkeys(frames)][:_MOST_TOLD], "unsure": unsure}
 
 
 if __name__ == "__main__":
     pid, status, *facts = map(int, sys.argv[1].split())
     try:
-        stack = read_stack(facts, is_exiting=status > 0)
+        stack = read_stack(facts, status if status >= 0 else None)
     except OSError as error:
-        stack = None if status > 0 else {"doubt": f"its stack could not be read ({error})"}
-    if stack:
+        stack = None if status >= 0 else {"doubt": f"its stack could not be read ({error})"}
+    if stack is not None:
         os.write(1, f"\nstack {pid} {json.dumps(stack)}\n".encode())

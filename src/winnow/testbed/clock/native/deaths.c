@@ -96,14 +96,18 @@ bool dies_of_signal(pid_t thread, int signal)
     return !(survived >> (signal - 1) & 1);
 }
 
-/* Only the stack can show whether the thread is still in that fault's handler. */
-bool exits_after_fault(pid_t thread)
+/* The thread is stopped at a call, or at its end. */
+bool ends_its_process(pid_t thread, const registers *call)
 {
-    registers call;
-    if (caught_by(thread)->thread != thread || ptrace(PTRACE_GETREGS, thread, 0, &call))
+    bool kills_itself = call->orig_rax == SYS_tgkill ? call->rdx == SIGKILL
+                        : call->orig_rax == SYS_kill && call->rsi == SIGKILL;
+    status = kills_itself ? -SIGKILL : (int)(call->rdi & 0xff);
+    /* Only the stack can show whether it is still in the handler of the fault that it has caught. */
+    bool has_caught = caught_by(thread)->thread == thread;
+    bool exits = call->orig_rax == SYS_exit_group && (status || has_caught);
+    if (!(exits || (kills_itself && has_caught)) || !look_at(thread, 0, &fatal))
         return false;
-    status = call.rdi & 0xff;
-    return call.orig_rax == SYS_exit_group && status && look_at(thread, 0, &fatal);
+    return exits || fatal.process == (pid_t)call->rdi;
 }
 
 static void become_unwinder(int lifeline)
@@ -130,8 +134,12 @@ static void become_unwinder(int lifeline)
 bool begin_report(int lifeline)
 {
     char path[64], news[64];
-    int size = snprintf(news, sizeof news, "\ndying %d %d\n", fatal.process, status);
-    send(lifeline, news, size, MSG_NOSIGNAL);
+    bool has_no_fault = !fatal.signal && caught_by(stopped)->thread != stopped;
+    const char *word = has_no_fault ? "failing" : "dying";
+    int size = snprintf(news, sizeof news, "\n%s %d %d\n", word, fatal.process, status);
+    send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (has_no_fault)
+        return false;
     struct report *report = reports;
     while (report < reports + MOST_REPORTS && report->unwinder)
         report++;
@@ -146,7 +154,7 @@ bool begin_report(int lifeline)
     if (unwinder < 0)
         return false;
     kill(fatal.process, SIGSTOP); /* its other threads would have died by now */
-    *report = (struct report){unwinder, stopped, status < 0 ? -status : 0};
+    *report = (struct report){unwinder, stopped, fatal.signal};
     return true;
 }
 

@@ -20,6 +20,7 @@ struct group *groups;
 #define GONE -1
 /* For each id, the thread's place in `threads`, counted from 1. It is 0 if it never was ours. */
 static int places[MOST_IDS];
+static bool is_ending; /* the call at which a thread has just stopped ends its process badly */
 
 struct thread *find_thread(pid_t id)
 {
@@ -165,10 +166,12 @@ static void begin_call(struct thread *thread)
     case SYS_rt_tgsigqueueinfo:
     case SYS_pidfd_send_signal:
         may_have_signalled = true;
+        is_ending = ends_its_process(thread->id, &call);
         if ((call.orig_rax == SYS_tgkill ? call.rdx : call.rsi) == SIGABRT)
             find_blocked_refusals(thread->pace);
         break;
     case SYS_exit_group:
+        is_ending = ends_its_process(thread->id, &call);
         find_blocked_refusals(thread->pace);
         break;
     case SYS_fcntl: /* with these it asks the kernel for a signal whenever data comes */
@@ -280,6 +283,7 @@ static void serve_stop(pid_t id, int signal, int event)
             may_wake_unseen |= !syscall(SYS_kcmp, id, other, KCMP_VM, 0, 0);
     }
     struct thread *thread = find_thread(id) ?: add(id);
+    is_ending = false;
     bool is_at_a_call = signal == (SIGTRAP | 0x80);
     note_awake(thread);
     may_have_signalled |= thread->is_paused; /* its parent is told that it goes on */
@@ -307,7 +311,7 @@ static void serve_stop(pid_t id, int signal, int event)
         tell_of_overruns(thread, signal);
         hide_ignored_signal(thread, signal);
     }
-    if (event == PTRACE_EVENT_SECCOMP && exits_after_fault(id) && is_held_for_a_report(thread))
+    if (is_ending && is_held_for_a_report(thread))
         return;
     bool is_in_a_call = thread->wait == WAITING || thread->hand_over_step ||
                         thread->has_result_to_see || thread->swap.call || thread->resumes_socket_wait;

@@ -54,7 +54,9 @@ static void serve_stop(pid_t thread, int signal, int event)
         ptrace(PTRACE_LISTEN, thread, 0, 0); /* it stays paused until SIGCONT */
         return;
     }
-    bool is_dying = event ? event == PTRACE_EVENT_EXIT && exits_after_fault(thread)
+    registers call;
+    bool is_at_its_end = event == PTRACE_EVENT_EXIT && !ptrace(PTRACE_GETREGS, thread, 0, &call);
+    bool is_dying = event ? is_at_its_end && ends_its_process(thread, &call)
                           : dies_of_signal(thread, signal);
     if (is_dying && begin_report(STDOUT_FILENO))
         return;
