@@ -73,7 +73,8 @@ class CrashNoise:
             first = run(inputs, log) if self.may_repeat() else first
         if first.violation:
             self._said |= starred_words(first.violation.witnesses[0], self._assumed)
-        seen = first.violation if first.outcome == "missed" else None
+        # A run that was short of CPU is no miss, but its crash may still be the recorded one.
+        seen = first.violation if first.outcome != "reproduced" else None
         if not (seen and (supposed := self._supposed_for(seen))):
             return first
         other_log, self._assumed = log and log.with_name(f"{log.name}.again"), supposed
