@@ -356,6 +356,16 @@ def test_a_log_that_came_with_an_image_counts_as_searched_only_if_the_run_uses_i
     assert run(tmp_path, target, {"do": "settle"}).summary.idle_invariants == idle
 
 
+def test_the_stack_of_a_crash_in_an_image_is_read_from_the_images_own_files(
+    made: Path, tmp_path: Path
+) -> None:
+    script = "import signal; signal.signal(10, lambda *_: os.abort())"
+    line = {"do": "run", "replica": 0, "command": ["kill", "-USR1", "{pid}"]}
+    violation = run(tmp_path, _in_an_image(made, tmp_path, script), line).summary.violation
+    assert violation and (words := violation.witnesses[0].last_words) and words.stack
+    assert any(frame.function.startswith("_Py") for frame in words.stack.frames)
+
+
 def test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used(
     made: Path, tmp_path: Path
 ) -> None:

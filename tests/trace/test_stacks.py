@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.minimize.toy import cuts, failure, make_target, winnow
 from tests.testbed.verdict.test_logged_violations import judged
+from winnow.replay.driver import Replayer
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.crash import crash_violation
 from winnow.testbed.processes.process import Process
@@ -24,6 +25,7 @@ from winnow.trace.sameness import (
     same_violation,
 )
 from winnow.trace.stacks import CallStack, StackFrame
+from winnow.trace.targets.target_file import load_target
 from winnow.trace.violation import Violation
 
 # Its arguments are a bug, what its handler does, and a number that changes the stack's depth.
@@ -272,6 +274,17 @@ def test_a_build_that_has_only_put_its_exit_under_a_supervisor_still_has_it(
     new = make_target(tmp_path / "new", f"def react(switch): os.system('echo {message}; exit 1')")
     answer = winnow("replay", failure(tmp_path, old, 1, "ring:4"), "--target", new)
     assert answer[0] == answer[1]["reproduced"] == is_hit
+
+
+def test_a_stored_segfault_is_found_under_another_builds_supervisor(
+    toy: str, tmp_path: Path
+) -> None:
+    words = [toy, "reroute", "-", "0"]
+    old = make_target(tmp_path / "old", f"def react(switch): os.execv('{toy}', {words})")
+    new = make_target(tmp_path / "new", f"def react(switch): os.system('{' '.join(words)}')")
+    trace = read_trace(failure(tmp_path, old, 1, "ring:4"))
+    stored = replace(trace, header=replace(trace.header, sees_children_die=False))
+    assert Replayer(stored, load_target(new)).attempt().outcome == "reproduced"
 
 
 def segfault(*functions: str, checksum: str = "old") -> Violation:

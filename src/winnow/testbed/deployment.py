@@ -45,7 +45,7 @@ from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason
-from winnow.trace.sameness import has_a_message, has_its_ending
+from winnow.trace.sameness import has_a_message, has_its_ending, is_similar_crash
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
@@ -282,7 +282,8 @@ class Deployment:
         if not sought or member.is_stopping or not (death.stack or has_a_message(sought)):
             return False
         member.read_logs()
-        return has_its_ending(sought, self._crash_of(member, death))
+        seen = self._crash_of(member, death)
+        return is_similar_crash(sought, seen) if death.stack else has_its_ending(sought, seen)
 
     def _note_exit(self, member: Member) -> None:
         process = member.process

@@ -269,3 +269,16 @@ def test_a_controller_on_a_worker_can_write_in_its_bundle_but_make_no_namespace(
 
     assert "it has: written." in str(asyncio.run(story()))
     assert not list(bundles.unpacked_folder(bundle).iterdir())
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_the_stack_of_a_crash_is_read_in_a_workers_sandbox(kind: str, tmp_path: Path) -> None:
+    async def story() -> Outcome:
+        worker = _worker(kind, blobs := MemoryStorage().blobs, tmp_path / "worker")
+        try:
+            target = Target("it", ("{python}", "-c", "import os; os.abort()"))
+            return await _fuzz(worker, blobs, "job", target, 120)
+        finally:
+            await worker.close()
+
+    assert ", called by " in str(asyncio.run(story()))
