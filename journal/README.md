@@ -136,6 +136,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Stores that are stuck, and stores that go back in time](stuck-and-reverted-stores.md)
 - [Four of six, under a leader of our own](four-of-six.md)
 - [What four of six cannot bear](what-four-of-six-cannot-bear.md)
+- [Removing a store](removing-a-store.md)
 - [A check of sick disks, and of the sabotages](a-check-of-sick-disks.md)
 - [What was admitted of the ledger at 8c64a323](admitted-at-8c64a323-ledger.md)
 - [An identity for each store](an-identity-for-each-store.md)

@@ -55,6 +55,20 @@ Now at most two voters may be absent, empty or damaged when an epoch starts. The
 It costs two cases in which the farm went on and now waits, both with three machines out: three running stores with an empty fourth, and five after a power cut of which two are empty.
 The model's checks of replaced machines used to empty two disks at the end. They now put them back to the first epoch, since empty disks no longer show that the guard against old machines is needed.
 
+## Whether that rule lets a farm wait less
+
+Two waits remain: five voters with two lost, and six with two lost and two more in doubt. We tried in the model whether the new rule makes either unnecessary.
+
+| Change | Faults | Result |
+|---|---|---|
+| Five voters acknowledge with three | one unnoticed revert | a write is lost. Any two sets of three machines may share only one, however votes are weighted |
+| Any four of six that have ledgers go on, in doubt or not | one old disk | no loss in 126,464 states |
+| The same | two empty disks | no loss in 150,044 states |
+| The same | two old disks | a write is lost |
+
+The second change would end the wait after passing faults, and would let most of `witnesses.py` go. But two stores that restart on old disks, or are reverted for long, would then undo writes beside two laggards, where today the farm waits. That trades writes for time, so both waits stay.
+The checks are `WITHOUT_THE_FOURTH_OF_FIVE` and `WITHOUT_DOUBT`, with one write and one try to start an epoch.
+
 ## Old machines that were declared erased
 
 Two voters are replaced while a third is down, which the farm allows only once an old machine has been declared erased. Both old machines run again all the same, beside that third store and two stores whose disks are from before.

@@ -12,4 +12,17 @@ A dry run of that sweep, on the farm of 8c64a323 that the tests keep, chose 10 o
 
 The sweep would also race with an upload of the same bytes. Only a trace has marks in the ledger that order the two. A build, a log or a controller's files could be saved, deleted, and then acknowledged. To rule that out takes a write to the ledger before every upload, and workers have no access to it. So this stays open: it costs room, within a quota, and the cure could cost data.
 
+**A second attempt** looked for a design with a full safety argument. The best gives each unnamed blob a trace's mark, dated when it is found, so that the retention deletes it. A blob would go only if no record named it then, none does a whole retention later, no store has been sent it in between, and the ledger was not taken back in between.
+
+| What must stay | Does it? |
+|---|---|
+| A trace that is submitted at any moment, however long its coordinator pauses | Yes. Its mark and the deletion's are ordered, and the loser saves the next generation |
+| A trace of a ledger that was set aside or restored over | For a whole retention after that, which is what the operator has asked of any trace |
+| The results and logs of such a ledger | No. They are kept for good today |
+| A pack of traces that a worker uploaded, and hands in after a longer absence than the retention | No. The coordinator can read it, the sweep delete it, and the coordinator then acknowledge it. Logs and builds have the same race |
+| A blob that a new kind of record names, if `named_blobs.py` has not been told | No. Today such a slip only leaves it unchecked |
+
+The fourth needs every path that names a blob to write a mark first, which adds a write to the ledger for each replay's log. The fifth cannot be excluded by any test of today's records.
+`bench/alternatives/junk_sweep.py` is a dry run over the simulated tests. In the four tests of replay jobs that it was run on, two machines die in three, and it chose 55 of the 498 blobs that workers had saved and none of the 53 submitted traces. It was not run on nights or on a real farm. We did not adopt the sweep.
+
 **Test.** `tests/farm/records/test_trace_registry.py::test_junk_that_a_worker_has_written_goes_with_the_retention`, which is expected to fail.
