@@ -19,13 +19,20 @@ def test_a_rare_bug_is_not_certified_by_giving_one_trace_after_another_its_batch
     assert sum(map(bool, results)) <= len(results) / 6  # the chance that one batch passes
 
 
-@pytest.mark.parametrize(
-    "least_hits",
-    [1, pytest.param(0, marks=pytest.mark.xfail(reason="those are not counted", strict=True))],
-    ids=["of the forms that have hit", "of all forms"],
+RARE = Bug(10, (frozenset([2, 7]),), rate=0.3)
+# It is sure with all 16 orderings of its two inputs, and never comes with fewer.
+NARROW = replace(
+    RARE,
+    rate=1.0,
+    orderings_of_each_input=8,
+    races=tuple(frozenset([each]) for each in (*range(16, 24), *range(56, 64))),
+    chance_of_a_free_race=0,
 )
+
+
+@pytest.mark.parametrize("bug", [RARE, NARROW], ids=["rare in every form", "sure in one form"])
 def test_a_rare_bug_gets_no_batch_while_under_35_percent_of_its_replays_have_hit(
-    least_hits: int, monkeypatch: pytest.MonkeyPatch
+    bug: Bug, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     shares, record = [], Search.record
 
@@ -34,15 +41,14 @@ def test_a_rare_bug_gets_no_batch_while_under_35_percent_of_its_replays_have_hit
         if isinstance(entry, Started) and entry.in_batch and entry.subsequence not in begun:
             begun.add(entry.subsequence)
             inputs = entry.subsequence.inputs
-            forms = (it for it in standings.values() if it.subsequence.inputs == inputs)
-            kin = [it for it in forms if it.hits >= least_hits]
+            kin = [it for it in standings.values() if it.subsequence.inputs == inputs]
             shares.append(sum(it.hits for it in kin) / sum(it.hits + it.misses for it in kin))
         record(search, entry)
 
     monkeypatch.setattr(Search, "record", count_and_record)
     for seed in (516, 517, 522, 532, 546, 551, 553):
         begun: set[object] = set()
-        Run(Bug(10, (frozenset([2, 7]),), rate=0.3), seed).until()
+        assert Run(bug, seed).until().ledger.best or bug.rate < 1
     assert min(shares) >= 0.35
 
 

@@ -42,6 +42,7 @@ LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
 _HITS_BEFORE_A_BATCH = 3
+_MOST_MISSES_TO_EARN_A_BATCH = 48
 
 
 class Certifying:
@@ -130,11 +131,25 @@ class Certifying:
             # Among many such traces one is always lucky, so all their replays count against each.
             rate = min(rate, rate_of(evidence.kin(trial)), rate_of(evidence.leads))
         is_worth_it = rate >= LEAST_RATE and not acceptance.is_too_rare(trial)
+        is_worth_it &= trial.misses < _MOST_MISSES_TO_EARN_A_BATCH or not self._hits_owed(trial)
         failed = self._failed_batches()
         is_more = trial.repeats and self._bench.has_had_a_second_round
         is_a_second_go = any(_adds_nothing_to(it, trial) and is_more <= it.repeats for it in failed)
         is_barred = is_a_second_go or acceptance.is_unfit(trial)
         return len(failed) < _MOST_FAILED_BATCHES and is_worth_it and not is_barred
+
+    def _hits_owed(self, trial: Trial) -> int:
+        """How many more hits it takes until 35% of all replays with this trace's inputs have hit.
+
+        The more forms of them were tried, the likelier it is that the best was only lucky. So it
+        must make up for the misses of all others, and for their replays that may still miss.
+        """
+        inputs, hits, tries = trial.subsequence.inputs, 0, 0
+        for each in self._ledger.standings.values():
+            if each.subsequence.inputs == inputs:
+                hits += each.hits
+                tries += each.hits + each.misses + (0 if each.hits else len(each.running))
+        return max(0, math.ceil((LEAST_RATE * tries - hits) / (1 - LEAST_RATE)))
 
     def _failed_batches(self) -> list[Trial]:
         """A batch that has missed counts as failed until it has passed. Otherwise the search could
@@ -180,7 +195,7 @@ class Certifying:
         elif not acceptance.is_unreliable(trial):
             is_in_doubt = acceptance.sureness_of(trial) < PROBABLY
             count = max(_HITS_BEFORE_A_BATCH - trial.hits, FEW_TRIES * is_in_doubt)
-        return max(count, int(not self._standing_of(trial).hits))
+        return max(count, int(not self._standing_of(trial).hits), self._hits_owed(trial))
 
     def tries_before_report(self, trial: Trial) -> int:
         """How many more replays it takes to know that this shortened trace is dependable, beside
@@ -214,7 +229,9 @@ class Certifying:
         if trial.verdict or any(ask.in_batch for ask in scheduler.asks):
             return
         before, within = self.lone_replays(trial)
-        if before:
+        if owed := 0 if trial.has_batch else self._hits_owed(trial):
+            scheduler.want(trial, owed, "measurement", trial.as_result.repeat)
+        elif before:
             is_running = any(each.kind == ALONE for each in standing.running.values())
             scheduler.add(trial, trial.as_result, int(not is_running), ALONE)
         elif not standing.hits:
