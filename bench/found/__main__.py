@@ -69,7 +69,7 @@ def main() -> None:
             search = partial(_minimize, bench, shlex.split(arguments.options), arguments.audit)
             work = [(each.name, partial(search, each)) for each in failures]
         case "audit":
-            have = (each for each in failures if bench.path(each, "result").exists())
+            have = (each for each in failures if bench.handed_over(each))
             work = [(each.name, partial(bench.audit, each)) for each in have]
         case _:
             print_tables([row for row in rows_of(bench) if row.failure in failures])
@@ -133,7 +133,7 @@ def _equally(failures: list[Fuzzed], count: int) -> list[Fuzzed]:
 
 def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuzzed) -> str:
     searched = bench.minimize(options, failure)
-    audited = bench.audit(failure) if searched.is_certified and should_audit else ""
+    audited = bench.audit(failure) if should_audit and bench.handed_over(failure) else ""
     return f"{failure.bug} {searched} {audited}"
 
 

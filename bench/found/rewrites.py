@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from bench.found.records import Fuzzed, failures_in, load, save
 from bench.found.running import run_all
-from bench.found.subjects import ALL_BUGS_ON, SUBJECTS, UNKNOWN
+from bench.found.subjects import SUBJECTS, UNKNOWN
 from bench.found.tables import print_table
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.outline import outline_of
@@ -90,7 +90,7 @@ def _replay(failure: Fuzzed, trace: Path, name: str, body: Subsequence, log: Pat
         with tempfile.TemporaryDirectory() as scratch:
             notes = Path(scratch, "notes")
             replayer = Replayer(
-                read_trace(trace), options=Options(env=ALL_BUGS_ON | subject.noting(notes))
+                read_trace(trace), options=Options(env=subject.replaying() | subject.noting(notes))
             )
             attempt = replayer.attempt(body, log)
             seen = attempt.violation or attempt.doubted_violation

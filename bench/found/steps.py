@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
-from bench.found.subjects import ALL_BUGS_ON, EVERY_BUG, SUBJECTS, UNKNOWN
+from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
 
 FURTHER_REPLAYS = 20
 EXPORT_RUNS = 5
@@ -52,6 +52,11 @@ class Bench:
     def path(self, failure: Fuzzed, suffix: str) -> Path:
         return self.folder / self.label / f"{failure.name}.{suffix}"
 
+    def handed_over(self, failure: Fuzzed) -> Path | None:
+        """The result of a search, or else its best uncertified trace."""
+        paths = (self.path(failure, each) for each in ("result", "uncertified.result"))
+        return next(filter(Path.exists, paths), None)
+
     def fuzz(self, name: str, seed: int) -> Fuzzed:
         record, trace = (self.folder / f"{name}-{seed}.{end}" for end in ("json", "trace"))
         if done := load(record, Fuzzed):
@@ -82,7 +87,9 @@ class Bench:
 
     def replay_whole(self, times: int, failure: Fuzzed) -> Replayed:
         record = self.path(failure, "whole.json")
-        replayed = load(record, Replayed) or self._replay(self._trace_of(failure), times)
+        replayed = load(record, Replayed) or self._replay(
+            self._trace_of(failure), times, env=SUBJECTS[failure.subject].replaying()
+        )
         save(record, replayed)
         return replayed
 
@@ -94,7 +101,8 @@ class Bench:
         result = self.path(failure, "result")
         with tempfile.TemporaryDirectory() as work:
             places = ("-o", result, "--work", work)
-            answer = self._ask_on_all_cores("minimize", self._trace_of(failure), *places, *options)
+            words = "minimize", self._trace_of(failure), *places, *options
+            answer = self._ask_on_all_cores(*words, env=SUBJECTS[failure.subject].replaying())
             entries = (Path(work) / "entries.jsonl").read_bytes()
         self.path(failure, "entries.jsonl.gz").write_bytes(gzip.compress(entries))
         fields = answer.fields
@@ -115,7 +123,7 @@ class Bench:
         return searched
 
     def audit(self, failure: Fuzzed) -> Audited:
-        record, result = self.path(failure, "audit.json"), self.path(failure, "result")
+        record, result = self.path(failure, "audit.json"), self._audited(failure)
         if done := load(record, Audited):
             return done
         with tempfile.TemporaryDirectory() as scratch_name:
@@ -135,12 +143,16 @@ class Bench:
         save(record, audited)
         return audited
 
+    def _audited(self, failure: Fuzzed) -> Path:
+        return self.handed_over(failure) or self.path(failure, "result")
+
     def _bug_of(self, failure: Fuzzed, scratch: Path) -> str:
         """Each replay has its own notes, since a controller that starts may cancel earlier ones."""
         subject = SUBJECTS[failure.subject]
         for turn in range(REPLAYS_WITHOUT_BUG if subject.bugs else 0):
             notes = scratch / f"notes-{turn}"
-            if self._replay(self.path(failure, "result"), 1, env=subject.noting(notes)).reproduced:
+            env = subject.replaying() | subject.noting(notes)
+            if self._replay(self._audited(failure), 1, env=env).reproduced:
                 return subject.culprit(failure.seed, failure.invariant or "", notes)
         return UNKNOWN
 
@@ -156,12 +168,12 @@ class Bench:
             options += "--target", subject.write_alone(scratch / "alone", failure.seed, failure.bug)
         for times in filter(None, (wanted // 2, wanted - wanted // 2)):
             if made.replays - made.reproduced <= wanted // 10 or not made.reproduced:
-                made += self._replay(self.path(failure, "result"), times, *options, is_audit=True)
+                made += self._replay(self._audited(failure), times, *options, is_audit=True)
         return made
 
     def _replay_without(self, bug: str, failure: Fuzzed, folder: Path) -> Replayed | None:
         """Replays a result on a build that lacks this bug. Gives None if there is no such build."""
-        subject, result = SUBJECTS[failure.subject], self.path(failure, "result")
+        subject, result = SUBJECTS[failure.subject], self._audited(failure)
         if subject.bugs:
             target = subject.write_target(folder, failure.seed, without=bug)
             times = min(REPLAYS_WITHOUT_BUG, 1 + self.further_replays // 6)
@@ -227,7 +239,7 @@ class Bench:
             program = (sys.executable, "-m", "bench.found.without", self.without)
         command = [str(word) for word in (*(program or [self.winnow]), *words, "--json")]
         began_s, began_core_s = time.monotonic(), _children_core_s()
-        env = os.environ | ALL_BUGS_ON | (env or {})
+        env = os.environ | (env or {})
         run = subprocess.run(command, capture_output=True, text=True, env=env, check=False)
         if run.returncode not in _ANSWERS or not run.stdout:
             raise CommandFailedError(f"{' '.join(command)}: {run.returncode}\n{run.stderr[-1500:]}")

@@ -49,6 +49,10 @@ class Subject:
         """What the fuzzer adds to the controller's environment."""
         return {}
 
+    def replaying(self) -> dict[str, str]:
+        """What a replay or a search adds to it."""
+        return {}
+
     def noting(self, notes: Path) -> dict[str, str]:
         """The environment in which the controller notes its bugs in this file."""
         return {}
@@ -70,6 +74,7 @@ class NotingSubject(Subject):
     # Common bugs end a run before a rare one strikes. These are off while it is fuzzed, and on in
     # every replay. The trace then leaves the choice of bugs to the environment.
     found_without: tuple[str, ...] = ()
+    replayed_without: tuple[str, ...] = ()  # these would take the rare bug's trigger away
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
         if without is not None:
@@ -89,8 +94,13 @@ class NotingSubject(Subject):
         return folder / original.name
 
     def fuzzing(self, seed: int) -> dict[str, str]:
-        left = (bug for bug in self.bugs if bug not in self.found_without)
-        return {f"{self.prefix}_BUGS": ",".join(left)}
+        return self._all_but(self.found_without)
+
+    def replaying(self) -> dict[str, str]:
+        return self._all_but(self.replayed_without)
+
+    def _all_but(self, off: tuple[str, ...]) -> dict[str, str]:
+        return {f"{self.prefix}_BUGS": ",".join(bug for bug in self.bugs if bug not in off)}
 
     def noting(self, notes: Path) -> dict[str, str]:
         return {f"{self.prefix}_NOTES": str(notes)}
@@ -208,8 +218,6 @@ _ALL_OF_OSPREY = NotingSubject(
 _ALL_OF_GANNET = NotingSubject(
     "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, prefix="GANNET"
 )
-# The environment of every replay.
-ALL_BUGS_ON = {"OSPREY_BUGS": "all", "GANNET_BUGS": "all"}
 
 SUBJECTS: dict[str, Subject] = {
     "kestrel16": NotingSubject(
@@ -234,6 +242,7 @@ SUBJECTS: dict[str, Subject] = {
     "gannet-crash": replace(
         _ALL_OF_GANNET,
         found_without=("unsent-delete", "watch-gap"),
+        replayed_without=("watch-gap",),  # with it, a reconnection reads no node that could be gone
         weights=("switch-down=12", "channel-reset=3", "drop=12"),
     ),
     "plover": Plover("real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER),

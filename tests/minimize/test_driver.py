@@ -100,6 +100,24 @@ def test_a_resumed_search_hands_over_its_only_hit(tmp_path: Path) -> None:
     assert uncertified_path(tmp_path / "out.trace").exists()
 
 
+def test_a_search_whose_time_runs_out_hands_over_its_smallest_hit(tmp_path: Path) -> None:
+    search = Search(BUG.outline(), NO_TOPOLOGY)
+
+    def sizes_of_hits() -> list[int]:
+        return [len(it.subsequence.inputs) for it in search.ledger.standings.values() if it.hits]
+
+    def end_after_a_few_cuts() -> None:
+        if len(set(sizes_of_hits())) > 3:
+            search.wrap_up("its time ran out", left_s=0)
+
+    with closing(WorkFolder(tmp_path / "work", "planted")) as work:
+        driver = Driver(search, work, partial(replay_with_log, BUG), tmp_path / "out.trace")
+        driver.run(1, None, end_after_a_few_cuts)
+    finished = search.ledger.finished
+    assert finished and finished.uncertified and uncertified_path(tmp_path / "out.trace").exists()
+    assert finished.uncertified.inputs == min(sizes_of_hits())
+
+
 def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
     assert minimize(tmp_path, hitting_once(tmp_path)).best is None
     assert read_trace(uncertified_path(tmp_path / "out.trace")).summary.violation == RECORDED

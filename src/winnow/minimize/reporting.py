@@ -1,7 +1,6 @@
 """Writes what a search hands over: the certificate of a result, or the best trace that has none."""
 
 from collections.abc import Iterable, Iterator, Sequence, Set
-from itertools import chain
 
 from msgspec.structs import replace
 
@@ -97,9 +96,9 @@ def best_uncertified(
     """
     plain, repeated = bench.first_rounds, bench.all_rounds
     trials = (preferred, *plain.flaky, *repeated.flaky, *plain.leads, *repeated.leads)
-    asked_for = ((each, each.logged_hit) for each in trials)
-    spare = ((each, hit) for each in trials for hit in each.hit_numbers if hit in spare_logs)
-    for trial, number in chain(asked_for, spare):
+    for trial in trials:
+        spare = (hit for hit in trial.hit_numbers if hit in spare_logs)
+        number = next(spare, None) if trial.logged_hit is None else trial.logged_hit
         if number is not None:
             rate = Rate(trial.hits - 1, len(trial.attempts) - 1)
             return Uncertified(number, trial.size.inputs, trial.ordering_count, rate)

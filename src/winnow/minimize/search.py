@@ -52,6 +52,7 @@ from winnow.minimize.passes.opening import TRIES_OF_THE_WHOLE
 from winnow.minimize.reporting import best_uncertified, near_misses
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
+from winnow.replay.attempt import Attempt, Subsequence
 
 _CERTIFYING = "certifying"
 _OUT_OF_TIME = "its time ran out"
@@ -185,9 +186,10 @@ class Search:
     def is_wrapping_up(self) -> bool:
         return self._why_wrap_up() is not None
 
-    @property
-    def has_a_trace_to_hand_over(self) -> bool:
-        return best_uncertified(self._bench, self._bench.lead, self.spare_logs) is not None
+    def is_worth_handing_over(self, played: Subsequence, hit: Attempt) -> bool:
+        """Whether this hit is smaller than the one that the user would get if the search ended."""
+        best = best_uncertified(self._bench, self._bench.lead, self.spare_logs)
+        return best is None or (len(played.inputs), hit.orderings) < (best.inputs, best.orderings)
 
     @property
     def spoilt_in_a_row(self) -> int:

@@ -181,8 +181,9 @@ class Driver:
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):
                 save(finding_path(self._out, number), log.read_bytes())
-            # The search asks for logs only once it has had a hit, and there may never be another.
-            is_spare = attempt.outcome == "reproduced" and not self._search.has_a_trace_to_hand_over
+            # The search asks for logs only near its end, and its time may run out before that.
+            is_hit = attempt.outcome == "reproduced"
+            is_spare = is_hit and self._search.is_worth_handing_over(started.subsequence, attempt)
             if (started.keep_log or is_spare) and log.exists():
                 self._folder.keep_log(number)
                 self._search.spare_logs.add(number)
