@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.replay.test_rewrites import (
     BACK,
+    CRASH,
     DEAD_LINK,
     DOWN,
     KILL,
@@ -313,3 +314,13 @@ def test_where_no_mishap_shows_the_diagnosis_speaks_for_inputs_that_were_added()
     assert "broke" in _likeness(recording, logging("broke")).difference
     assert not _likeness(recording, logging("left")).difference
     assert not _likeness(recording, logging("broke"), is_forced=False).difference
+
+
+def test_a_pause_is_rewritten_to_a_kill_only_if_that_brings_no_restart_of_its_own() -> None:
+    def failing(*lines: Line) -> Trace:
+        return Story().do(SETTLE, *lines).trace_of(*CRASH)
+
+    pause, resume = Line("controller-pause", replica=1), Line("controller-resume", replica=1)
+    assert not _likeness(failing(pause, resume), failing(KILL)).difference
+    assert "restart" in _likeness(failing(pause, resume), failing(KILL, START)).difference
+    assert not _likeness(failing(KILL, START, SETTLE, pause), failing(KILL, START)).difference

@@ -47,6 +47,13 @@ Circumstance = Literal[
 
 # Leaving inputs out can bring these about, since it moves the others closer together.
 _RACES: frozenset[Circumstance] = frozenset(("same-thing-changing", "takeover"))
+_LOSSES: dict[Circumstance, str] = {
+    "replica-restart": "does a replica restart",
+    "role-lost": "is a role request or its answer lost",
+    "report-lost": "is a switch's report lost",
+    "write-lost": "is a write to a switch lost",
+    "message-lost": "is a message to or from a switch lost",
+}
 # The attachment in which a failing recording carries its own diagnosis, as MessagePack.
 FIRST_GUESS = "diagnosis"
 _MAX_GUESS_BYTES = 2**14  # it is copied into every record of the trace's job
@@ -214,8 +221,12 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
 
 def may_be_a_new_bug(recorded: Diagnosis, seen: Diagnosis) -> str:
     """Like `difference`, for a replay with faults that the recording lacks. Those may well set off
-    another bug, so it is enough that its replicas are left saying things that the recorded did not.
+    another bug, so it is enough that they have destroyed something that no recorded fault did, or
+    that its replicas are left saying things that the recorded ones did not.
     """
+    lost = {*seen.circumstances, *seen.earlier} - {*recorded.circumstances, *recorded.earlier}
+    if losses := lost & _LOSSES.keys():
+        return f"only here {_LOSSES[min(losses)]}"
     new = set(seen.talk or ()).difference(recorded.talk or ())
     if recorded.talk is not None and 4 * len(new) > len(seen.talk or ()):
         return f'only here do the replicas keep saying "{max(sorted(new), key=len)}"'
