@@ -118,9 +118,54 @@ Five of the 49 good results of Osprey and Gannet state a doubt. Six of the seven
 | The recording has a doubled or left key that the replay lacks | counts, with a doubt. That let one result of Osprey slip | a finding |
 | A frame goes wrong, and only the replay has a mishap | counts, unless the recording has a rival mishap | a finding |
 | A fault was rewritten to a simpler one | judged as a cut | judged as an added fault |
+| An added input restarts a replica, or drops a kind of message, and the recording has no such fault | counts | a finding |
 | A refused replay | is dropped | is saved as a finding |
 
 A switch with no master now gets only the fault that forces its recorded mishap. The five guesses that had stood in for that are deleted: whether a call was cut short, whether only subscriptions broke, which break was the last, which accident was the most particular, and whether an earlier retry might be to blame.
 So beside a store whose keys cannot be read, no call is broken for a switch with no master, and the search cuts the recording instead.
 
 The experiments of `minimize/slipping.py` stay. They tell a timer's bug from a race among the recorded inputs, where no store and no added input is involved, and the recording's own diagnosis is unclear.
+
+### What the first tries showed
+
+These failures were looked at while the rule was written, so they prove little. Each is labelled by the controller's own notes.
+
+- The reading told the bugs of a switch with no master apart: all 9 of `unsent-delete` had a left key, 2 of `orphan-node` a doubled one, and 3 of `vanished-predecessor` neither. A third of `orphan-node` had both. Such a recording needs a replay with both, so it will seldom get a result.
+- **Two more of `orphan-node` were read as left,** which would have let `unsent-delete` count for them. Their maker had deleted one twin and queued anew. A name whose id the store has ever listed twice is now doubled.
+- **Two of four recordings of Osprey's `stale-reply` had missed news that did no harm.** With only the sorts compared, as in the first design, `late-watch` would have counted for them. For a frame, the very key must now be the same.
+- A search of a third refused four hits of a deaf replica. Deafness is now offered only for news that the recording missed.
+- Of 25 strong faults that were replayed once, 6 counted, all of the recorded bug. One set off another bug, and was refused. The load left 4 more of the recorded bug unjudged.
+
+### The measurement, which is unfinished
+
+The aim was 60 searches with no result of another bug. **Only 16 were run.** The machine's host took 30 to 45% of its CPU, so Gannet got about ten replays in a search, and most of its replays in real time were void because Winnow had been frozen.
+Each search had one core and 480 s, on a failure that nobody had looked at, with the code of `604a3a9d`. All bugs were on. The failures of Gannet's three rare bugs had been found with its commonest bugs off.
+
+| Recorded bug | Searches | Certified | An uncertified trace | No hit | Audited | Of another bug |
+|---|---|---|---|---|---|---|
+| `orphan-node` | 2 | 0 | 2 | 0 | 2 | 0 |
+| `vanished-predecessor` | 2 | 0 | 2 | 0 | 1 | 0 |
+| `unsent-delete` | 2 | 0 | 2 | 0 | 0 | |
+| `watch-gap` | 2 | 0 | 2 | 0 | 0 | |
+| `listed-then-gone` | 2 | 0 | 0 | 2 | 0 | |
+| `late-watch` | 2 | 1 | 1 | 0 | 2 | 0 |
+| `inherited-key` | 2 | 1 | 1 | 0 | 1 | 0 |
+| `early-repair` | 1 | 1 | 0 | 0 | 1 | 0 |
+| `stale-reply` | 1 | 0 | 0 | 1 | 0 | |
+
+The three results have 5 to 12 events, and two of them repeat. Each came back in 4 of 4 replays with only its bug on, with idle time skipped. Three of the four audited uncertified traces came back with only their bug on. The fourth's replays there were void, and the notes name its recorded bug.
+The fuzzer found no failure of `reborn-node` or `zombie-write`. Both searches of `listed-then-gone` were probably set up wrongly: their failures were found without `watch-gap`, which takes that trigger away. `bench.found` now leaves it off for them.
+
+To finish it on a quiet machine:
+
+<!-- not run: it takes hours -->
+```sh
+python -m bench.found collect out/found --subjects gannet gannet-rare gannet-crash osprey osprey-rare --seeds 6001-6040
+python -m bench.found minimize out/found --each-bug 7 --cores-each 4 --options='--max-seconds 300' --quick --further 10
+python -m bench.found tables out/found
+```
+
+### What the rule cannot see
+
+A name counts as left only once its maker has made another in its place. A lost deletion whose maker never queues again shows no mishap, and a hit of a race that has none either would count for it. None of the 9 recordings was like that.
+To call any name left whose maker has lost its switch was not built, since a store lists a queue only when someone asks, and an old listing would then blame a name that is long gone.
