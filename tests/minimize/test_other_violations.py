@@ -19,6 +19,8 @@ def test_a_search_with_no_hit_tells_of_another_violation_though_later_replays_we
     target, scenario = make_target(tmp_path / "toy", code), tmp_path / "scenario.jsonl"
     scenario.write_text(json.dumps({"do": "link-down", "a": 1, "b": 2}))
     trace = tmp_path / "run.trace"
-    assert winnow("record", target, "-t", "ring:4", "-s", scenario, "-o", trace)[0] == 1
+    # A failure that has written a file outside its run would otherwise be recorded a second time.
+    options = "-t", "ring:4", "-s", scenario, "--real-time"
+    assert winnow("record", target, *options, "-o", trace)[0] == 1
     _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 1)
     assert "no part of it reproduced: another violation came" in found["reason"]

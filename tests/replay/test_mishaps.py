@@ -22,12 +22,14 @@ from tests.replay.test_rewrites import (
     with_shares,
 )
 from winnow.diagnosis.diagnose import diagnose
+from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.mishaps import suspects_in
 from winnow.replay.learn.profile import learn_profile
 from winnow.replay.learn.store_calls import StoreCalls
 from winnow.replay.recorded_bug import Likeness, RecordedBug
 from winnow.replay.rewrites.catalogue import rewrites_of
+from winnow.replay.words import describe_event
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Part, Selector
 from winnow.trace.topologies.topology_file import load_topology
@@ -324,3 +326,9 @@ def test_a_pause_is_rewritten_to_a_kill_only_if_that_brings_no_restart_of_its_ow
     assert not _likeness(failing(pause, resume), failing(KILL)).difference
     assert "restart" in _likeness(failing(pause, resume), failing(KILL, START)).difference
     assert not _likeness(failing(KILL, START, SETTLE, pause), failing(KILL, START)).difference
+
+
+def test_the_requests_that_a_forced_mishap_loses_are_described_with_no_receiver() -> None:
+    *_, reset = _left().at_rest().ending_in(*NO_MASTER)["lost-requests"]
+    held, habits = reset.orderings[0].then, Habits(0.02, 8, has_leader=False, is_scripted=False)
+    assert held and describe_event(held, None, habits) == "the peer message from replica 0's agent"
