@@ -152,7 +152,7 @@ def test_a_replay_that_the_controller_spoils_says_whose_doing_that_is(
 
 def test_an_invariant_that_judged_nothing_is_named_in_the_replays_outcome(tmp_path: Path) -> None:
     on_each_state = tuple(
-        DeclaredInvariant(name=state, state=state, must="agree") for state in ("rerouted", "heard")
+        DeclaredInvariant(name=state, state=state, must="differ") for state in ("rerouted", "heard")
     )
     target = replace(toy(), check=Check(("crash",), 0.3, declared=on_each_state))
     trace = run(tmp_path, target, LINK_DOWN)

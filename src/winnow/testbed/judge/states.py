@@ -27,18 +27,27 @@ Groups = tuple[tuple[str, str], ...]
 class StateInvariant:
     def __init__(self, declared: DeclaredInvariant) -> None:
         self.declared = declared
-        self.has_had_a_value = False
+        self.has_judged = False  # whether it has had values that could have broken it
         # By the groups under `per`, and then by who said it.
         self._latest: dict[Groups, dict[ProcessId, Groups]] = {}
 
     def note(self, speaker: ProcessId, groups: Groups) -> None:
-        self.has_had_a_value = True
         about = tuple(sorted(group for group in groups if group[0] in self.declared.per))
         values = self._latest.setdefault(about, {})
         if self.declared.where.items() <= set(groups):
             values[speaker] = tuple(sorted(set(groups) - set(about)))
         else:
             values.pop(speaker, None)
+        # One leader alone shows that there are not two, but one opinion agrees with nothing.
+        self.has_judged |= len(values) >= (2 if self.declared.must == "agree" else 1)
+
+    @property
+    def why_idle(self) -> str:
+        if not self._latest:
+            return "its state was never seen"
+        if self.declared.must == "agree":
+            return "no two replicas ever had a value to compare"
+        return "no line of its state ever matched `where`"
 
     def forget(self, speaker: ProcessId) -> None:
         for values in self._latest.values():

@@ -163,10 +163,10 @@ class Referee:
     @property
     def idle_invariants(self) -> tuple[str, ...]:
         """The names of the invariants that have judged nothing: the network has no hosts for them,
-        their state was never seen, or their command was never run.
+        they had no states to compare, or their command was never run.
         """
         deployment = self._deployment
-        seen = {each.declared.name for each in deployment.state_invariants if each.has_had_a_value}
+        seen = {each.declared.name for each in deployment.state_invariants if each.has_judged}
         names = (each.name for each in self._check.declared)
         # The defaults name the network's invariants even if Winnow has no network to look at.
         built_in = (
@@ -230,9 +230,9 @@ class Referee:
     def warnings(self) -> list[str]:
         deployment = self._deployment
         idle = [
-            f'invariant "{each.declared.name}" judged nothing: its state was never seen'
+            f'invariant "{each.declared.name}" judged nothing: {each.why_idle}'
             for each in deployment.state_invariants
-            if not each.has_had_a_value
+            if not each.has_judged
         ]
         idle += (
             f"`{self._readers_of_logs[0]}` could not search the log {path}, which was never made "
