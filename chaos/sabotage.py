@@ -27,9 +27,7 @@ class Sabotage(NamedTuple):
 
 _CALM = ("clock-skew:worker",) * 4
 _ANSWER_BEFORE_SAVING = (
-    Edit(
-        "farm/frontend/api/routing.py", "await farm.prove(farm.storage.require_writable())", "pass"
-    ),
+    Edit("farm/frontend/api/routing.py", "await farm.require_writable()", "pass"),
     Edit(
         "farm/intake/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",

@@ -136,7 +136,9 @@ class Context:
         if self.overload.is_overloaded:
             return ApiError("busy", "this coordinator is overloaded; try again")
         known_reason = self.storage.health().refusal
-        return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
+        if known_reason:
+            return ApiError("refused", known_reason)
+        return ApiError("recovering", f"no outage is known, so try again ({text})")
 
 
 async def _context(request: Request) -> Context:
