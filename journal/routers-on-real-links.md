@@ -44,6 +44,10 @@ The routes still say how many next hops to look for, and explain a loss in the w
 
 A veth delivers within the sender's system call, so a probe needs no wait. Older kernels may put that work off, so a loss counts only once a frame of Winnow's own has twice gone through the same queue behind it. A probe that comes out later than that takes the verdict from the run.
 
+An independent check found correct routers blamed that limited ICMP to 100 packets a second, since the probes used that up. To retry each loss after a rest would cost a second for every transient one, and upset the timing of the run. So it is done once, before a build is blamed, and such a run has no verdict.
+
+On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of CPU, and the one after a link failure 5,608 in 1.2 s. That is one run on a loaded machine. Before the repeated probing was paced, a fuzzing run there took 344 s where the model's took 98 s; that was not measured again.
+
 ## What surprised us
 
 - A test named "correct by a rule" had `ip rule add lookup 7` with a default route in that table. Real packets showed a loop, since the rule also catches the router's own host.

@@ -72,6 +72,8 @@ class RoutedNetwork(Network):
         self._ways: dict[int, dict[Arrival, list[Copies]]] = {it: {} for it in topology.switches}
         self._worst: dict[Arrival, tuple[_Fate, Copies]] = {}
         self._worst_at_revision = -1
+        # Where a kernel has dropped a frame in spite of its route, as of the latest check.
+        self.unexplained_losses: set[Arrival] = set()
         self._kernels_revisions = 0
         self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
@@ -108,10 +110,10 @@ class RoutedNetwork(Network):
     def expect(self, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
         super().expect(rules, traffic)
         self.paths = _WorstPaths(self)
-        vars(self).pop("_to_be_blocked", None)
+        vars(self).pop("to_be_blocked", None)
 
     @cached_property
-    def _to_be_blocked(self) -> set[int]:
+    def to_be_blocked(self) -> set[int]:
         """The headers of the frames that must not arrive."""
         return {
             self.wiring.frame_between(*pair, traffic).headers
@@ -137,9 +139,10 @@ class RoutedNetwork(Network):
     def worst_way(self, arrival: Arrival) -> tuple[_Fate, Copies]:
         if self._worst_at_revision != self.revision:
             self._worst, self._worst_at_revision = {}, self.revision
+            self.unexplained_losses.clear()
         if arrival not in self._worst:
             self._worst[arrival] = _Fate(loops=True), ()  # if the search comes back here
-            is_forbidden, fates = arrival[2].headers in self._to_be_blocked, []
+            is_forbidden, fates = arrival[2].headers in self.to_be_blocked, []
             for copies in self._ways_of(arrival):
                 beyond = [self._fate_beyond(arrival[0], *copy) for copy in copies]
                 fates.append((_Fate(*map(any, zip(*beyond, strict=True))), copies))
@@ -226,6 +229,8 @@ class _Router:
             exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]
         if not exits:
             dropped = "no-entry" if not route else "not-forwarded" if route.ports else "drop-entry"
+        if dropped == "not-forwarded" and frame.headers not in network.to_be_blocked:
+            network.unexplained_losses.add((self._number, in_port, frame))
         exits = [(port, self._as_it_leaves(port, copy)) for port, copy in exits]
         rule = route.as_rule() if route else None
         return Forwarding(exits, dropped=dropped, rule=rule, hashes_or_readdresses=True)

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from winnow import api
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.errors import BadInputError
@@ -214,6 +215,15 @@ def test_a_router_whose_program_forwards_the_packets_is_neither_passed_nor_blame
         text = TARGET % (f'{sys.executable} -c "{code}"', check)
         summary = run(tmp_path, text, {"do": "settle", "wait": 1})
         assert "after Winnow had taken it for lost" in summary.unjudged
+
+
+@pytest.mark.skipif(not shutil.which("iptables"), reason="iptables is not installed")
+def test_a_rate_limit_that_the_probes_use_up_is_not_blamed(tmp_path: Path) -> None:
+    limit = "iptables -A FORWARD -m limit --limit 1/second --limit-burst 1 -j ACCEPT"
+    script = f"set -e; {ROUTE}; {limit}; iptables -A FORWARD -j DROP"
+    check = f'{REACH}\ntraffic = ["udp:9", "icmp", "tcp:80", "tcp:81", "tcp:82", "tcp:83"]'
+    with pytest.raises(ControllerError, match="limits the rate of packets"):
+        run(tmp_path, TARGET % (script, check), {"do": "settle"})
 
 
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:

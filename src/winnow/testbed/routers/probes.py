@@ -10,11 +10,12 @@ A kernel picks one of several next hops by a hash of the flow. So the probe is s
 source ports, until it has gone in as many ways as the router's routes have next hops.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import lru_cache
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
-from time import thread_time
+from time import sleep, thread_time
 
+from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
 from winnow.fabric.routing import Copies, addressee_of
 from winnow.fabric.wiring import Place, Wiring
@@ -26,11 +27,13 @@ _FIRST_SOURCE_PORT = 49152
 # So a next hop is missed once in nine million times.
 _FLOWS_FOR_A_NEXT_HOP, _MOST_FLOWS = 16, 16_000
 _HOSTS_FRAME_BYTES = 60
+_REST_S = 1.1
 
 
 class Probes:
     def __init__(self, cables: Cables, kernels: Mapping[int, RouterKernel], wiring: Wiring) -> None:
         self._cables, self._kernels, self._wiring = cables, kernels, wiring
+        self._lost: dict[Arrival, bytes] = {}  # the latest probe of each that did not come out
         self.took_s = 0.0  # of CPU time. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
@@ -43,7 +46,10 @@ class Probes:
         addresses, began_s = {_outermost(probe).dest}, thread_time()
         ways: dict[tuple[tuple[int, bytes], ...], None] = {}
         for flow in range(_MOST_FLOWS):
-            caught = self._cables.try_out((switch, in_port), _as_flow(probe, flow))
+            if not (
+                caught := self._cables.try_out((switch, in_port), sent := _as_flow(probe, flow))
+            ):
+                self._lost[switch, in_port, frame] = sent
             copies = tuple(sorted((port, _as_new(copy)) for port, copy in caught))
             if copies not in ways:
                 ways[copies] = None
@@ -60,6 +66,14 @@ class Probes:
             )
             for copies in ways
         ]
+
+    def router_with_a_rate_limit(self, losses: Collection[Arrival]) -> int | None:
+        """Sends lost probes again after a rest, and names a router that then forwards one. Its
+        filter counts packets in real time, and Winnow's own have used up what that allows.
+        """
+        if lost := [each for each in losses if each in self._lost]:
+            sleep(_REST_S)
+        return next((it[0] for it in lost if self._cables.try_out(it[:2], self._lost[it])), None)
 
     def _from_a_host(self, place: Place, frame: bytes) -> bytes:
         """A host hands its packets to its router, unless that bridges them to its own subnet."""

@@ -37,6 +37,10 @@ from winnow.trace.targets.target import Target
 
 _PROBINGS_IN_GRACE, _MOST_OF_THE_TIME = 8, 0.1
 _LONGEST_WAIT_FOR_A_KERNEL_S = 10.0  # after the last change to one
+_LIMITED = (
+    "That may be only because router {} limits the rate of packets, and Winnow sends its own at "
+    "once (lift that limit, or take that kind of packet out of `traffic`)"
+)
 _NO_ROOM_FOR_NEIGHBOURS = (
     "That may be only because the machine has dropped packets for lack of room for neighbours "
     "(raise `sysctl net.ipv4.neigh.default.gc_thresh3`, and the same for ipv6)"
@@ -204,6 +208,11 @@ class RouterTestbed(Testbed):
     def require_a_fair_network(self, failure: str) -> None:
         if neighbour_overflows(self._outside) > self._overflows:
             raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
+        if self.network.unexplained_losses and not self._crashed:
+            with self.stand_in.on_duty():
+                router = self._probes.router_with_a_rate_limit(self.network.unexplained_losses)
+            if router is not None:
+                raise ControllerError(f"{failure}. {_LIMITED.format(router)}", Reason.UNCONFIRMED)
         super().require_a_fair_network(failure)
 
     def can_have(self, line: Line) -> bool:
