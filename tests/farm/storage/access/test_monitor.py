@@ -1,10 +1,18 @@
+import asyncio
+import contextlib
 import time
 from pathlib import Path
 from types import SimpleNamespace
-from typing import cast
+from typing import Any, cast
 
+import pytest
+
+from winnow.farm.config import StoreAddress
 from winnow.farm.operate.configure import LOOPBACK, new_farm
+from winnow.farm.runtime.tasks import keep_running, stop
 from winnow.farm.storage.access.calls import Caller, Report
+from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.ledger import ReplicatedLedger
 from winnow.farm.storage.access.monitor import StoreMonitor, lack_of_room
 from winnow.farm.storage.blobs.folder import BLOBS_SHARE_OF_RESERVE
 
@@ -37,3 +45,25 @@ def test_voters_that_blobs_have_filled_go_on_once_three_added_stores_have_room()
     assert lack_with(filled_bytes, 2)
     assert lack_with(filled_bytes, 3) is None
     assert lack_with(100, 3)  # the ledger itself has no room
+
+
+@pytest.mark.anyio
+async def test_a_new_client_calls_no_store_absent_that_has_yet_to_answer(tmp_path: Path) -> None:
+    access = new_farm().coordinator.access
+
+    class Slow(Caller):
+        async def ask(self, *_: Any, **__: Any) -> Any:
+            raise UnavailableError("it is waiting")
+
+        async def report(self, store: StoreAddress) -> Report | None:
+            await asyncio.sleep(0.3 * (store.name == "store1"))
+            is_down = store.name in ("store2", "store3")
+            return None if is_down else Report(store.name, "waiting", unix_s=time.time())
+
+    async with contextlib.aclosing(Slow(access)) as caller:
+        monitor = StoreMonitor(caller, tmp_path)
+        ledger = ReplicatedLedger(caller, monitor)
+        running = asyncio.create_task(keep_running(monitor.run(), ledger.run()))
+        with pytest.raises(UnavailableError, match=r"waiting for store2, store3$"):
+            await ledger.read("job")
+        await stop(running)

@@ -257,7 +257,8 @@ class ReplicatedLedger:
     async def _pause_or_give_up(self, batch: list[_PendingRequest], error: StoreError) -> None:
         if isinstance(error, ReplacedError):
             self.is_replaced.set()
-        if reason := str(error) if self.is_replaced.is_set() else self._monitor.lack_of_ledger():
+        lack = self._monitor.lack_of_ledger() if self._monitor.has_asked_all else None
+        if reason := str(error) if self.is_replaced.is_set() else lack:
             for each in batch:
                 with contextlib.suppress(asyncio.InvalidStateError):
                     each.answer.set_exception(UnavailableError(reason))

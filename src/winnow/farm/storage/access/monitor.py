@@ -51,6 +51,7 @@ class StoreMonitor:
         self.clock = FarmClock()
         self._caller = caller
         self._heard: dict[str, tuple[float, Report]] = {}
+        self._asked: set[str] = set()  # the stores that have answered, or failed to, at least once
         self._path = folder / f"ledger-floor-{caller.access.farm_id}"
         self._floor = (0, 0)  # a decree and a version
         self.landmark: Landmark | None = None
@@ -68,6 +69,11 @@ class StoreMonitor:
         since_s = time.monotonic() - FRESH_S
         heard = sorted(self._heard.items())
         return {name: report for name, (at_s, report) in heard if at_s > since_s}
+
+    @property
+    def has_asked_all(self) -> bool:
+        """Until then, a voter that it has not heard from may only be about to answer."""
+        return all(store.name in self._asked for store in self._caller.access.voters)
 
     def floor(self) -> tuple[int, int]:
         """The furthest point of the replicated log that this coordinator has seen.
@@ -157,6 +163,7 @@ class StoreMonitor:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:
                     self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
+            self._asked.add(name)
             is_voter = store in self._caller.access.voters
             await asyncio.sleep(ASK_EVERY_S if is_voter else ASK_OTHERS_EVERY_S)
 
