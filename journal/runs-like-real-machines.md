@@ -60,6 +60,7 @@ Volumes became plain folders outside the image's overlay, so that they outlast a
 
 The ways in are a program without the shared clock, a file outside the run, a datagram socket that may lead outside, a timer's overruns under a blocked signal, and coarse stamps on files. The last needs a kernel before 6.13, and was not tested.
 At first any named datagram socket counted. etcd binds one for journald, so all of Osprey's failures were in doubt. Now no sample has a way in, of the ten that were tried.
+At first `record` let one run in real time replace the failing one. An independent attempt to break that showed a rare race pass, with no trace. Now the failure is given up only if it comes in four of four skipping runs and in none of three real ones.
 A pass is left alone, which is what [the first attempt](bugs/images-lost-the-shared-clock.md) at 32-bit tools got wrong.
 
 Files count only in `record`, `fuzz` and `replay --target`. A replay of the recorded build brings no news, and a night lists no bug that its certificate lacks.

@@ -268,7 +268,9 @@ def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
 ) -> None:
     (project := tmp_path / "project").mkdir()
     layout = """mkdir -p .git vendor/lib/.git submodule; echo kept > .gitignore
-        echo token | tee .git/config vendor/lib/.git/config submodule/.git
+        echo token | tee .git/config vendor/lib/.git/config submodule/.git .git-credentials
+        git init -q --separate-git-dir .repo apart; echo '#token' >> .repo/config
+        rm -rf .repo/hooks
         ln -s .git/config settings; ln -s vendor/lib/.git history"""
     subprocess.run(["sh", "-ec", layout], cwd=project, check=True)
     (project / "target.toml").write_text(f'command = ["cat", "{{here}}/.gitignore"]\n{keys}')

@@ -11,6 +11,7 @@ import shutil
 import stat
 import tarfile
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 
 import zstandard
@@ -24,6 +25,7 @@ MEMBER_BYTES = 4096
 # A checkout's folder or file of this name holds its whole history, and often a token to push with.
 # Traces are passed around and published, so no build has it, at any depth.
 GIT = ".git"
+GITS_NAMES = {GIT, ".git-credentials"}
 
 # Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
 _HEADER_BYTES = 2**15
@@ -37,7 +39,7 @@ _REFUSALS = (errno.EEXIST, errno.ENAMETOOLONG, errno.EMLINK, errno.EILSEQ, errno
 def members_of(folder: Path, *, with_git: bool = False) -> Iterator[os.DirEntry[str]]:
     """Yields the files, links and folders below a folder in a fixed order, parents first."""
     for entry in sorted(os.scandir(folder), key=lambda each: each.name):
-        if entry.name == GIT and not with_git:
+        if not with_git and _is_gits_own(entry.path):
             continue
         if entry.is_dir(follow_symlinks=False):
             yield entry
@@ -50,7 +52,18 @@ def is_gits(path: Path, top: Path) -> bool:
     """Whether a path from the folder `top` leads into a `.git`, by its own name or by a link."""
     real = real_path(path)
     below_top = real.relative_to(os.path.commonpath((real, real_path(top))))
-    return GIT in (*path.relative_to(top).parts, *below_top.parts)
+    names = *path.relative_to(top).parts, *below_top.parts
+    folders = real.parents[: max(len(below_top.parts) - 1, 0)]
+    return bool(GITS_NAMES.intersection(names)) or any(map(_is_gits_own, map(str, folders)))
+
+
+def _is_gits_own(path: str) -> bool:
+    """A checkout's `.git` may have another name. A bare repository may be a program's data."""
+    if os.path.isfile(f"{path}/HEAD") and os.path.isdir(f"{path}/objects"):  # noqa: PTH112, PTH113
+        with suppress(OSError):
+            if b"bare = false" in Path(path, "config").read_bytes():
+                return True
+    return path.rpartition("/")[2] in GITS_NAMES
 
 
 def inner_destination(link: Path, folder: Path) -> str | None:

@@ -13,7 +13,7 @@ from pathlib import Path, PurePosixPath
 
 import zstandard
 
-from winnow.builds.archive import GIT, MEMBER_BYTES
+from winnow.builds.archive import GITS_NAMES, MEMBER_BYTES
 
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 # All runs share a bundle, so all may read its files. This file of it lists the private and sticky
@@ -124,6 +124,6 @@ class MergedLayers:
 
 def _below(folder: _Node, prefix: str) -> Iterator[tuple[str, _Node]]:
     for name, node in sorted(folder.children.items()):
-        if name != GIT:  # which `COPY . .` brings into an image
+        if name not in GITS_NAMES:  # which `COPY . .` brings into an image
             yield prefix + name, node
             yield from _below(node, f"{prefix}{name}/")

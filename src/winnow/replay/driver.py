@@ -50,6 +50,8 @@ from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
+_ONLY_IN_SKIPPED_TIME = "a violation came while time was skipped, and then not (use --real-time)"
+
 
 def enough_marker(log: Path) -> Path:
     """Once this file exists, the search's replay that writes `log` begins no further round."""
@@ -64,8 +66,10 @@ def _require_a_true_clock(run: Run, plan: ReplayPlan, is_whole: bool) -> None:
     # A neighbour can wait for minutes, so it cannot be made again in real time.
     if plan.is_neighbour:
         run.require_true_clocks()
-    elif run.testbed.clock.has_misled or (is_whole and run.needs_real_time()):
+    elif run.testbed.clock.has_misled:
         raise SkippedTooSoonError
+    elif is_whole and run.violation and run.testbed.why_time_shows():
+        raise SkippedTooSoonError(run.violation)
 
 
 def _phases(
@@ -252,8 +256,13 @@ class Replayer:
                 run.finish(
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
-        except SkippedTooSoonError:
-            return self._attempt(subsequence, log, True, has_rival, survived=survived)
+        except SkippedTooSoonError as error:
+            again = self._attempt(subsequence, log, True, has_rival, survived=survived)
+            # It may be a race, which has only stayed away this time.
+            is_lost = again.outcome == "missed" and not again.violation and error.violation
+            doubted = replace(again, outcome="inconclusive", doubted_violation=error.violation)
+            doubted = replace(doubted, cause=Reason.UNCONFIRMED, reason=_ONLY_IN_SKIPPED_TIME)
+            return doubted if is_lost else again
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             attempt = replace(unmade, reason=str(error), seconds=seconds, has_run=False)

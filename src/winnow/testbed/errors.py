@@ -3,6 +3,7 @@
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
+from winnow.trace.violation import Violation
 
 
 class ControllerError(BadInputError):
@@ -34,6 +35,9 @@ class StartError(ControllerError):
 
 class SkippedTooSoonError(Exception):
     """Abandons a run that must be made again in real time. See `SkippingClock.has_misled`."""
+
+    def __init__(self, violation: Violation | None = None) -> None:
+        self.violation = violation  # if that may be a true one all the same
 
 
 class FloodError(ControllerError):

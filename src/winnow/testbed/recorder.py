@@ -61,23 +61,50 @@ def record(
     header = replace(header, flushes_lines=True, probes_during_faults=True, sees_children_die=True)
     summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
     is_in_doubt = summary.doubt and not summary.is_excused
-    if options.settles_doubt and is_in_doubt and _comes_back(summary, header, played, options):
-        summary = replace(summary, trouble=None)
+    is_by_skipping = bool(summary.trouble and summary.trouble.reason is Reason.SKIPPED_TIME)
+    is_a_scenario = isinstance(lines, list)
+    if not (is_in_doubt and (options.settles_doubt or (is_by_skipping and is_a_scenario))):
+        return summary
+    trusted = _in_real_time(options) if is_by_skipping else options
+    if _comes_back(summary, header, played, trusted):
         if out and out.is_file():
             _clear_of_doubt(out)
+        return replace(summary, trouble=None)
+    if is_by_skipping and is_a_scenario and _can_be_replaced(out):
+        # A race may stay away on either clock. A failure that skipping causes never does on that.
+        tries = (_again(summary, header, played, options) for _ in range(_RUNS_TO_SETTLE_DOUBT))
+        if all(tries):
+            return _record(header, lines, out, _in_real_time(options), on_verdict)[0]
     return summary
+
+
+def _in_real_time(options: Options) -> Options:
+    """The run is still traced, which flushes its lines and notes its files."""
+    return replace(options, real_time=True, orders_timers=True)
+
+
+def _can_be_replaced(out: Path | None) -> bool:
+    """What has gone into a pipe cannot be taken back."""
+    return out is None or out.is_file() or not out.exists()
+
+
+def _again(doubted: Summary, header: Header, lines: list[Line], options: Options) -> Summary | None:
+    """Gives the same inputs again, and returns the summary if they lead to the same violation."""
+    assert doubted.violation
+    with suppress(ControllerError):
+        again, _ = _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)
+        if again.violation and same_violation(doubted.violation, again.violation):
+            return again
+    return None
 
 
 def _comes_back(doubted: Summary, header: Header, lines: list[Line], options: Options) -> bool:
     """Whether the same inputs lead to the same violation in a run that the machine leaves alone."""
-    assert doubted.violation
     for _ in range(_RUNS_TO_SETTLE_DOUBT):
-        with suppress(ControllerError):
-            again, _ = _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)
+        if again := _again(doubted, header, lines, options):
             # A large network makes Winnow lag at every start, however calm the machine is.
             only_lagged = again.trouble and again.trouble.reason is Reason.FROZEN
-            is_calm = not again.trouble or (only_lagged and not again.frozen_s)
-            if is_calm and again.violation and same_violation(doubted.violation, again.violation):
+            if not again.trouble or (only_lagged and not again.frozen_s):
                 return True
     return False
 
@@ -98,9 +125,7 @@ def _record_on_a_true_clock(
     """Returns the summary, and the lines that were played."""
     with suppress(SkippedTooSoonError):
         return _record(header, lines, out, options, on_verdict)
-    # It is still traced, which flushes its lines and notes its files.
-    options = replace(options, real_time=True, orders_timers=True)
-    return _record(header, lines, out, options, on_verdict)
+    return _record(header, lines, out, _in_real_time(options), on_verdict)
 
 
 def _record(
@@ -112,18 +137,17 @@ def _record(
 ) -> tuple[Summary, list[Line]]:
     names, played = ScenarioNames(), list[Line]()
     gate = Gate(names.number_of, header.target.check.grace_s)
-    # What has gone into a pipe cannot be taken back.
-    may_begin_anew = out is None or out.is_file() or not out.exists()
+    may_begin_anew = _can_be_replaced(out)
     with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)
         try:
             run.start()
         except StartError:
-            if may_begin_anew and run.needs_real_time(has_failed=True):
+            if may_begin_anew and (run.testbed.clock.has_misled or run.testbed.why_time_shows()):
                 raise SkippedTooSoonError from None
             raise
-        if may_begin_anew and run.needs_real_time():
+        if may_begin_anew and run.testbed.clock.has_misled:
             raise SkippedTooSoonError
         if not run.is_over:
             player, opening = Player(run, gate, names), header.opening or SETTLE
@@ -136,7 +160,7 @@ def _record(
             if isinstance(source, Generator):
                 source.close()  # now, while it can still read the last records
         # A fuzzer that has begun has learned from the run, and cannot start again.
-        if may_begin_anew and isinstance(lines, list) and run.needs_real_time():
+        if may_begin_anew and isinstance(lines, list) and run.testbed.clock.has_misled:
             raise SkippedTooSoonError
         run.require_true_clocks(" (use --real-time)")
         run.coverage.needs_input = not (header.opening or (isinstance(lines, list) and lines))

@@ -414,11 +414,6 @@ class Run:
             return replace(summary, unfrozen=unfrozen_files(self.testbed))
         return summary
 
-    def needs_real_time(self, *, has_failed: bool = False) -> bool:
-        """Whether the run proves nothing, and a run in real time would."""
-        has_failed = has_failed or self.violation is not None
-        return self.testbed.clock.has_misled or bool(has_failed and self.testbed.why_time_shows())
-
     def require_true_clocks(self, advice: str = "") -> None:
         """Takes the verdict from a run in which skipped time may have caused or hidden a bug."""
         if not self.testbed.clock.has_misled:

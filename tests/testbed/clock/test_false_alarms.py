@@ -367,7 +367,7 @@ def test_nor_is_it_blamed_in_the_replay_of_another_builds_trace(
     (buggy / "target.toml").write_text(asks_outside.read_text())
     assert winnow("record", buggy, "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace)[0] == 1
     attempt = Replayer(read_trace(trace), load_target(asks_outside)).attempt()
-    assert (attempt.outcome, attempt.violation) == ("missed", None)
+    assert (attempt.outcome, attempt.violation) == ("inconclusive", None)
 
 
 def _fuzzed(target: Path, trace: Path) -> Summary:
@@ -385,6 +385,21 @@ def test_a_fuzzers_failure_that_only_skipping_causes_keeps_its_trace_and_has_no_
     outcome = _fuzzed(asks_outside, trace := tmp_path / "run.trace").outcome
     assert outcome.reason is Reason.UNCONFIRMED and f"{tmp_path}/question" in outcome.detail
     assert read_trace(trace).summary.violation
+
+
+def test_a_recorded_race_that_stays_away_in_real_time_keeps_its_trace_and_does_not_pass(
+    tmp_path: Path,
+) -> None:
+    code = f"""
+        with open("{tmp_path}/runs", "ab") as runs:
+            is_first = not runs.tell()
+            runs.write(b".")
+        time.sleep(1)
+        def react(switch): assert not is_first
+    """
+    target, trace = make_target(tmp_path / "toy", code), tmp_path / "run.trace"
+    status, _, _ = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace)
+    assert status == 4 and read_trace(trace).summary.violation
 
 
 def test_a_true_failure_that_could_have_seen_the_skipping_counts_once_it_has_come_in_real_time(

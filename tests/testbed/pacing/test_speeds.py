@@ -42,7 +42,7 @@ def test_a_wait_ends_on_time_by_a_clock_that_is_slowed_in_the_middle_of_it(
 ) -> None:
     bench.clock.start()
     process = start(bench, str(WAITS), way, str(LONG_S))  # it sleeps as long before its wait
-    while bench.poller.skipped_s < 1.25 * LONG_S:
+    while bench.poller.tick() < 1.25 * LONG_S:
         bench.clock.pass_time(0.05, 0.002, may_skip=True)
         bench.poller.serve(bench.poller.wait(0))
     bench.clock.set_speeds({"one": 0.5})
