@@ -11,7 +11,7 @@ from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.report.orderings import orderings_in_words
 from winnow.report.scenario import scenario_of
-from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.clock.skipping import TIME_OF_DAY, SkippingClock
 from winnow.testbed.options import Options
 from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.errors import BadInputError
@@ -210,7 +210,7 @@ def test_timers_wait_for_a_restart_that_is_slower_than_it_was(tmp_path: Path) ->
     speeds: list[dict[object, float]] = []
     with patch.object(SkippingClock, "set_speeds", lambda _, given: speeds.append(given)):
         Replayer(run(tmp_path, target, *lines), slower).attempt()
-    assert {ProcessId(0, "controller"): 1 / 8} in speeds
+    assert {ProcessId(0, "controller"): 1 / 8, TIME_OF_DAY: 1 / 8} in speeds
 
 
 @pytest.mark.parametrize(
