@@ -84,7 +84,7 @@ def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
 def test_frr_routes_round_a_failed_link_by_each_protocol(
     tmp_path: Path, name: str, label: str
 ) -> None:
-    held = {"from": 3, "contains": label.split()[0]}
+    held = {"from": 3, "channel": "bgp" if name == "unnumbered" else name}
     hold, settle = {"do": "hold", **held}, SETTLE | {"after": held}
     down = {"do": "link-down", "a": 1, "b": 2}
     trace = run(tmp_path, TARGETS / f"frr/{name}.toml", "ring:3,hosts=3", hold, down, settle)

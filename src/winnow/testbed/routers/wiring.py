@@ -31,9 +31,11 @@ from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.events import MessageRoute
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import ChannelSpec
+from winnow.trace.targets.routers import LINK_STATE_CHANNELS
 
 _SIGNATURE_OPTIONS = (19, 29)  # TCP-MD5 and TCP-AO
 _UDP_HEADER_BYTES = 8
+_TO_ANNOUNCE_A_LINK_S = 6.0  # OSPF lets a router renew its advertisement every 5 s
 _MOST_LANES = 4096  # a process may send each datagram from a new socket
 
 
@@ -69,7 +71,10 @@ class RouterWiring(ProcessWiring):
         self._unrecorded = ""
         self._alive: set[ProcessId] = set()
         links = ((switch, link.port) for switch, it in kernels.items() for link in it.plan.links)
-        self._uncalled_ports = set(links) if self._names else set()
+        names = " ".join(self._layout.processes).lower()
+        has_sessions = self._names or any(each in names for each in LINK_STATE_CHANNELS)
+        self._uncalled_ports = set(links) if has_sessions else set()
+        self._flooded_at_s: dict[Place, float] = {}  # when each port first sent link state
         cables.on_frame = self._take
         self.poller.urgent[self] = None  # it carries heartbeats
 
@@ -128,6 +133,8 @@ class RouterWiring(ProcessWiring):
     def _send(self, lane: _Lane, place: Place, frame: bytes, contents: bytes, label: str) -> None:
         if self._cables.is_silent(place):
             return
+        if label.startswith(("OSPF Update", "IS-IS LSP")):
+            self._flooded_at_s.setdefault(place, self.poller.now_s)
         if not (lane.channel.held or self.exchange.conditions.is_in_transit(lane.channel)):
             lane.frames.clear()  # those were lost
         lane.frames[id(contents)] = contents, place, frame
@@ -246,6 +253,8 @@ class RouterWiring(ProcessWiring):
         for stream in self._streams.values():
             if stream.is_established(self.poller.now_s):
                 self._uncalled_ports -= {end.place for end in stream.ends}
+        by_s = self.poller.now_s - _TO_ANNOUNCE_A_LINK_S
+        self._uncalled_ports -= {it for it, at_s in self._flooded_at_s.items() if at_s <= by_s}
         return bool(self._uncalled_ports)
 
     @property

@@ -23,7 +23,7 @@ from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.layout import Layout, machines_in
 from winnow.trace.targets.placeholders import check_placeholders
 from winnow.trace.targets.process_tables import own_placeholders
-from winnow.trace.targets.routers import suits_routers
+from winnow.trace.targets.routers import LINK_STATE_CHANNELS, suits_routers
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -205,7 +205,8 @@ class LineChecker:
 
     def _check_channel(self, channel: str | None) -> None:
         if self._layout:
-            check_choice(channel, self._layout.channels, "the target has no port {}")
+            portless = LINK_STATE_CHANNELS if self._has_routers else ()
+            check_choice(channel, [*self._layout.channels, *portless], "the target has no port {}")
 
     def _check_selectors(self, *selectors: Selector | None) -> None:
         for selector in filter(None, selectors):
