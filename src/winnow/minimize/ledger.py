@@ -29,7 +29,7 @@ from winnow.minimize.entries import (
     Started,
     Verdict,
 )
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import ANOTHER_BUG, Attempt, Subsequence
 from winnow.trace.violation import Violation
 
 
@@ -90,6 +90,7 @@ class Finding:
 
     attempt_number: int
     violation: Violation
+    is_a_look_alike: bool = False  # it is another bug with the recorded violation
 
 
 class SearchLedger:
@@ -195,7 +196,8 @@ class SearchLedger:
         if started.kind == ALONE and not attempt.is_spoilt:
             standing.alone.append(attempt)
         if attempt.violation is not None and self.is_new_finding(attempt):
-            self.findings[_kind_of(attempt.violation)] = Finding(number, attempt.violation)
+            finding = Finding(number, attempt.violation, attempt.reason.startswith(ANOTHER_BUG))
+            self.findings[_kind_of(attempt.violation)] = finding
 
     def _seal(self, sealed: Sealed) -> None:
         standing = self._by_identity.get(sealed.subsequence)

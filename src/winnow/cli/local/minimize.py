@@ -227,7 +227,8 @@ def _finish_search(
     findings = []
     for finding in ledger.findings.values():
         path = finding_path(out, finding.attempt_number)
-        lines.append(f"Another violation, in {path}: {describe_violation(finding.violation)}")
+        what = "bug with the same violation" if finding.is_a_look_alike else "violation"
+        lines.append(f"Another {what}, in {path}: {describe_violation(finding.violation)}")
         findings.append({"trace": str(path), "invariant": finding.violation.invariant})
     if not is_complete:
         lines.append(
