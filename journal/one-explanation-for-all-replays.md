@@ -129,3 +129,8 @@ One came back 14 times in 20. **One, of seed 31141, also failed on the correct b
 With the guesses off (`bench.minimizing.hard`, 32 fresh seeds), the median and the worst wait were 48 and 79 s for four inputs far apart, 73 and **126** s at a rate of 70%, and 74 and **123** s on all switches only. All 96 were exact. The other cases did not run, nor did a real controller.
 
 **Planning is no cheaper:** 14 to 18 ms for a replay in those cases, and 8 ms against 4 for a short unreliable trace. Remembering a trace's pace and a route's way round paid for only a part of the explanations.
+
+## A further try at results that repeat
+
+One of the two seeds of `test_a_result_does_not_repeat_if_two_slight_cures_would_make_it_dependable` now gets its cures. In the other, a form that hits 64% of the time hit in 15 of 16 replays, so the search had little reason to look for one.
+Seeking a cure from a chance of 15% on, and not 35%, was tried on the 41 dependable bugs among those two seeds and seeds 89300 to 89399. Three results repeated either way. Those called random fell from 2 to 0, and the replays rose from 92 to 105. It was not kept, since it does not fix the repeats.

@@ -83,6 +83,10 @@ def failure(
 ) -> Path:
     trace = folder / "failure.trace"
     scenario = cuts(folder, count)
-    status, _, errors = winnow("record", target, "-t", topology, "-s", scenario, "-o", trace, **env)
+    options = ["-t", topology, "-s", scenario, "-o", trace]
+    # A toy that counts its runs in a file outside them must not be run again to confirm it.
+    if any(str(folder) in each.read_text() for each in target.glob("controller.py")):
+        options.append("--real-time")
+    status, _, errors = winnow("record", target, *options, **env)
     assert status == 1, f"the toy controller should have failed: {errors}"
     return trace

@@ -27,8 +27,7 @@ def test_a_race_between_two_timers_of_one_process_comes_back(tmp_path: Path) -> 
                 time.sleep(delay_s)
                 lease.cancel()
     """
-    # A failure that has written a file outside its run would otherwise be recorded a second time.
-    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 1, WINNOW_REAL_TIME="1")
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 1)
     _, replayed, _ = winnow("replay", trace, "--times", 10, "--jobs", 1)
     assert replayed["reproduced"], "the tenth replay loses the race by itself"
     if replayed["reproduced"] < 6:
