@@ -68,4 +68,8 @@ A log that is only for errors and one that has moved look alike. So if a log has
 
 The proof that a word is random began anew after six misses, so a rare crash never finished it. Its sightings now add up over the replays of a trace. It takes as many as before.
 
+## What was not measured
+
+`bench.false_fixes` was not run through, because the machine was overloaded. One fresh result of `tenth-move` was checked at 7231f626, and its true fix was called fixed. So the cause of [its inconclusive checks](what-the-fixes-cost.md) is still unknown. They named a loop, which is no crash, so none of the changes here bears on them.
+
 **Tests.** `tests/trace/test_stacks.py`, `tests/fixes/test_similar_crashes.py`, `tests/replay/test_crash_remarks.py`.

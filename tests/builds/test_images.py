@@ -363,7 +363,7 @@ def test_the_stack_of_a_crash_in_an_image_is_read_from_the_images_own_files(
     line = {"do": "run", "replica": 0, "command": ["kill", "-USR1", "{pid}"]}
     violation = run(tmp_path, _in_an_image(made, tmp_path, script), line).summary.violation
     assert violation and (words := violation.witnesses[0].last_words) and words.stack
-    assert any(frame.function.startswith("_Py") for frame in words.stack.frames)
+    assert words.stack.frames and "python" in words.stack.frames[0].file
 
 
 def test_a_wipe_does_not_make_a_log_in_an_images_volume_count_as_used(

@@ -281,4 +281,4 @@ def test_the_stack_of_a_crash_is_read_in_a_workers_sandbox(kind: str, tmp_path: 
         finally:
             await worker.close()
 
-    assert ", called by " in str(asyncio.run(story()))
+    assert "signal 6 in " in str(asyncio.run(story()))

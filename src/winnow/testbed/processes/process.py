@@ -226,12 +226,14 @@ class Process:
         at once, so no input may go in meanwhile.
         """
         while self.deaths.dying:
+            began_s = time.monotonic()
             with suppress(OSError):  # it has gone
                 self._await(end := os.pidfd_open(self.deaths.dying.pop()))
                 os.close(end)
             while self._is_watched and _is_readable(self._lifeline.fileno(), 0):
                 self._serve_lifeline()
             if self.ends_with_any_death and (deaths := self.deaths.all):
+                self._poller.note_aftermath(time.monotonic() - began_s)
                 self.end_with(deaths[0].status)
 
     def end_with(self, status: int) -> None:

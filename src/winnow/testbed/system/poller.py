@@ -133,6 +133,10 @@ class Poller:
             self._waited_at_s += took_s
             self.tick()
 
+    def note_aftermath(self, took_s: float) -> None:
+        """A wait that only follows a crash cannot have caused that, and so is no lag."""
+        self._waited_at_s += took_s
+
     def _note_keeping_up(self) -> None:
         real_s = self.tick() - self.skipped_s
         gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s

@@ -18,6 +18,7 @@ from collections import Counter
 from contextlib import suppress
 from ctypes import CFUNCTYPE, POINTER, byref, c_bool, c_char_p, c_int, c_uint64, c_void_p
 from functools import cache
+from itertools import takewhile
 from pathlib import Path
 
 _OWN, _OVERFLOW, _SENT = range(3)  # the origins of a signal
@@ -33,6 +34,7 @@ _SYSTEM_FUNCTION = re.compile(
     r"|(?:std|core|alloc)::"
 )
 _DEEPEST_IN_THE_C_LIBRARY = 8
+_INTERPRETER = re.compile(r"(?:lib)?(?:python|ruby|perl)(?:\d|\.so|$)")
 _RETURN_FROM_A_HANDLER = b"\x48\xc7\xc0\x0f\0\0\0\x0f\x05"  # the call of rt_sigreturn
 
 
@@ -193,6 +195,8 @@ def read_stack(facts: list[int], exit_status: int | None) -> dict[str, object] |
     cycle = [frame for frame, times in Counter(frames).items() if times > 2]
     if origin == _OVERFLOW and cycle:
         return {"frames": sorted(cycle)[:_MOST_TOLD], "is_overflow": True}
+    # An interpreter calls one function in several ways, by how often it has called that before.
+    frames = [*takewhile(lambda frame: not _INTERPRETER.match(frame[1]), frames)] or frames[:1]
     # A static program that is stripped does not show where its C library ends.
     is_unsure = not (frames[0][0] or process.has_a_c_library)
     unsure = _DEEPEST_IN_THE_C_LIBRARY * is_unsure
