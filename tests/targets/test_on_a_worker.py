@@ -34,6 +34,7 @@ SHIPPED = {
     "ovn": ("target.toml", "none", "ovn-northd"),
     "ovs-testcontroller": ("target.toml", "tree:3", "ovs-testcontroller"),
     "plover": ("target.toml", "leaf-spine:4", "redis-server"),
+    "tern": ("target.toml", "leaf-spine:4", "go"),
 }
 
 
