@@ -209,8 +209,11 @@ class RouterTestbed(Testbed):
         if neighbour_overflows(self._outside) > self._overflows:
             raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
         if self.network.unexplained_losses and not self._crashed:
+            checked_s = self.poller.stalls.checked_s
             with self.stand_in.on_duty():
                 router = self._probes.router_with_a_rate_limit(self.network.unexplained_losses)
+            # That rest comes after the violation, and so cannot have caused it.
+            self.poller.stalls = self.poller.stalls._replace(checked_s=checked_s)
             if router is not None:
                 raise ControllerError(f"{failure}. {_LIMITED.format(router)}", Reason.UNCONFIRMED)
         super().require_a_fair_network(failure)
