@@ -15,7 +15,7 @@ An overlay refuses a `rename` across its edge, and one of a folder that came wit
 |---|---|
 | A read-only build | The manual has promised that it can be written, so stored traces of such controllers would stop replaying. A write in mid-run would also be a new false blame. |
 | One overlay for the run's whole folder | It ends the edge, but not the refusal for folders, and it puts the state folders on an overlay. |
-| A copy for every run | To copy and remove Osprey's 5,667 files took 6.3 s, and Faucet's 8,423 took 7.9 s (medians of 5, at a load of over 150 on 32 cores). That is too slow for each trial of a search, and a bundle may have 32 GiB. |
+| A copy for every run | To copy and remove Osprey's 5,667 files took 1.0 s, and Faucet's 8,423 took 1.4 s (medians of 5, on a busy machine). On a starved one they took 6.3 and 7.9 s. That is too slow for each trial of a search, and a bundle may have 32 GiB. |
 | **A copy, unless the build is large and the run is traced** | A traced run sees `EXDEV`, and is made again with a copy. An untraced run never has an overlay. |
 
 The placeholders lead to the copy itself, since a rename never crosses a mount, not even between two mounts of one disk. The copy is also mounted at the layer's path, which `install` may have written into its scripts.
