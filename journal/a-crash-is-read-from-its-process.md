@@ -19,7 +19,7 @@ The tracer holds the dying thread, and starts `unwinder.py`, which calls libdw t
 - At first the tracer waited for the unwinder. That stops all traced processes, and Winnow with them. Now only the dying process is held, and Winnow gives no input until it has gone.
 - A handler that ends with `kill(getpid(), …)` gives the signal to another thread, as glog's does. So the registers of the caught fault are kept.
 
-**Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. An ignored signal now ends a timed `epoll_wait` with EINTR there, as a pause always did.
+**Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. An ignored signal now ends a timed `epoll_wait` with EINTR there, as a pause always did. At first it so ended a socket's timeout too, and a test of a correct controller failed. Such a call is now begun again once, with the ignored signals blocked, so it can end late by up to its timeout.
 
 ## What names a crash
 

@@ -276,15 +276,16 @@ def test_a_build_that_has_only_put_its_exit_under_a_supervisor_still_has_it(
     assert answer[0] == answer[1]["reproduced"] == is_hit
 
 
+@pytest.mark.parametrize(("handling", "outcome"), [("-", "reproduced"), ("exit", "inconclusive")])
 def test_a_stored_segfault_is_found_under_another_builds_supervisor(
-    toy: str, tmp_path: Path
+    toy: str, tmp_path: Path, handling: str, outcome: str
 ) -> None:
     words = [toy, "reroute", "-", "0"]
     old = make_target(tmp_path / "old", f"def react(switch): os.execv('{toy}', {words})")
-    new = make_target(tmp_path / "new", f"def react(switch): os.system('{' '.join(words)}')")
+    new = make_target(tmp_path / "new", f"def react(switch): os.system('{toy} r {handling} 0')")
     trace = read_trace(failure(tmp_path, old, 1, "ring:4"))
     stored = replace(trace, header=replace(trace.header, sees_children_die=False))
-    assert Replayer(stored, load_target(new)).attempt().outcome == "reproduced"
+    assert Replayer(stored, load_target(new)).attempt().outcome == outcome
 
 
 def segfault(*functions: str, checksum: str = "old") -> Violation:

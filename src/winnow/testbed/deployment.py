@@ -283,6 +283,8 @@ class Deployment:
             return False
         member.read_logs()
         seen = self._crash_of(member, death)
+        if death.stack:  # even if it is another crash, the build must not pass
+            self.why_blind = f"a process of {member} died of a fault {death.stack}".rstrip()
         return is_similar_crash(sought, seen) if death.stack else has_its_ending(sought, seen)
 
     def _note_exit(self, member: Member) -> None:

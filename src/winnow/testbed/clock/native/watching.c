@@ -13,6 +13,9 @@
 #include <sys/wait.h>
 
 #define ERESTART_UNLESS_HANDLED 514
+#define SYS_EPOLL_PWAIT2 441
+#define MOST_SHIELDS 256
+#define BIT_OF(signal) (1UL << ((signal) - 1))
 
 /* A process has only one tracer. So a debugger is let go of, and so is a program with a sanitizer,
  * which traces itself to find leaks. A program's list of imports is near its beginning. */
@@ -35,21 +38,68 @@ static bool needs_to_be_untraced(pid_t process)
     return about.st_mode & S_ISUID;
 }
 
-/* Even an ignored signal interrupts a traced thread's epoll_wait. A wait with a timeout is left
- * with its EINTR, as after a pause, because to begin it again would make it end late. */
-static void resume_endless_wait(pid_t thread)
+/* A thread whose call was begun again, with the signals that it ignores blocked until that ends. */
+static struct shield {
+    pid_t thread;
+    uint64_t own_mask;
+    bool has_entered;
+} shields[MOST_SHIELDS];
+
+static struct shield *shield_of(pid_t thread)
+{
+    for (struct shield *shield = shields; shield < shields + MOST_SHIELDS; shield++)
+        if (shield->thread == thread)
+            return shield;
+    return NULL;
+}
+
+/* The kernel drops a signal that a program ignores, unless the program is traced. A call such as
+ * `recv` with a timeout then fails with EINTR. So it is begun again, and no further such signal can
+ * make it later still. A timed epoll_wait keeps its EINTR, as after a pause: its callers know how
+ * much time is left, and their timers must not be late. */
+static bool hides_ignored_signal(pid_t thread, int signal)
 {
     registers call;
-    if (ptrace(PTRACE_GETREGS, thread, 0, &call) || (long)call.rax != -EINTR)
-        return;
-    if ((call.orig_rax == SYS_epoll_wait || call.orig_rax == SYS_epoll_pwait) && (int)call.r10 < 0) {
-        call.rax = -ERESTART_UNLESS_HANDLED;
-        ptrace(PTRACE_SETREGS, thread, 0, &call);
+    if (ptrace(PTRACE_GETREGS, thread, 0, &call) || (long)call.rax != -EINTR ||
+        (long)call.orig_rax < 0)
+        return false;
+    bool is_epoll = call.orig_rax == SYS_epoll_wait || call.orig_rax == SYS_epoll_pwait;
+    uint64_t by_default = BIT_OF(SIGCHLD) | BIT_OF(SIGURG) | BIT_OF(SIGWINCH);
+    uint64_t ignored = proc_number(thread, "status", "SigIgn: %lx") |
+                       (by_default & ~proc_number(thread, "status", "SigCgt: %lx"));
+    struct shield *shield = shield_of(0);
+    if (!(ignored & BIT_OF(signal)) || (is_epoll && (int)call.r10 >= 0) ||
+        call.orig_rax == SYS_EPOLL_PWAIT2 || !shield ||
+        ptrace(PTRACE_GETSIGMASK, thread, sizeof ignored, &shield->own_mask))
+        return false;
+    *shield = (struct shield){thread, shield->own_mask};
+    ignored |= shield->own_mask;
+    call.rax = -ERESTART_UNLESS_HANDLED;
+    ptrace(PTRACE_SETSIGMASK, thread, sizeof ignored, &ignored);
+    return !ptrace(PTRACE_SETREGS, thread, 0, &call);
+}
+
+/* True at the start of the call. Any other stop gives the thread its own mask back. */
+static bool stays_shielded(pid_t thread, bool is_at_a_call)
+{
+    struct shield *shield = shield_of(thread);
+    if (shield && is_at_a_call && !shield->has_entered)
+        return shield->has_entered = true;
+    if (shield) {
+        ptrace(PTRACE_SETSIGMASK, thread, sizeof shield->own_mask, &shield->own_mask);
+        shield->thread = 0;
     }
+    return false;
 }
 
 static void serve_stop(pid_t thread, int signal, int event)
 {
+    bool is_at_a_call = signal == (SIGTRAP | 0x80);
+    if (stays_shielded(thread, is_at_a_call) ||
+        (!event && !is_at_a_call && hides_ignored_signal(thread, signal))) {
+        ptrace(PTRACE_SYSCALL, thread, 0, 0);
+        return;
+    }
     if (event == PTRACE_EVENT_STOP && signal != SIGTRAP) {
         ptrace(PTRACE_LISTEN, thread, 0, 0); /* it stays paused until SIGCONT */
         return;
@@ -60,17 +110,15 @@ static void serve_stop(pid_t thread, int signal, int event)
                           : dies_of_signal(thread, signal);
     if (is_dying && begin_report(STDOUT_FILENO))
         return;
-    if (!event && signal != SIGSTOP)
-        resume_endless_wait(thread);
     bool lets_go = event == PTRACE_EVENT_EXEC && needs_to_be_untraced(thread);
-    ptrace(lets_go ? PTRACE_DETACH : PTRACE_CONT, thread, 0, event ? 0 : signal);
+    ptrace(lets_go ? PTRACE_DETACH : PTRACE_CONT, thread, 0, event || is_at_a_call ? 0 : signal);
 }
 
 /* It closes standard error once it has attached, or failed to. If it is killed, the command runs on. */
 int watch_for_deaths(pid_t reaper)
 {
     long options = PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
-                   PTRACE_O_TRACEEXEC | PTRACE_O_TRACEEXIT;
+                   PTRACE_O_TRACEEXEC | PTRACE_O_TRACEEXIT | PTRACE_O_TRACESYSGOOD;
     signal(SIGCHLD, SIG_DFL);
     ptrace(PTRACE_SEIZE, reaper, 0, options);
     dup2(open("/dev/null", O_WRONLY), STDERR_FILENO);
@@ -80,7 +128,7 @@ int watch_for_deaths(pid_t reaper)
             serve_stop(thread, WSTOPSIG(status), status >> 16);
         else if (thread == reaper)
             break;
-        else
+        else if (!stays_shielded(thread, false)) /* which only forgets one that has ended */
             end_report(thread);
     return 0;
 }
