@@ -31,7 +31,7 @@ The price is that a bug stays new until the build changes, since tomorrow's nigh
 
 A ticket, or else a mute, belongs to the road of the result that was the bug's smallest when it was given. A check goes by that road. If it still fails, a night replays the smallest result too, and splits that off if it passes. The first design went on checking the smallest result first, and so never closed a ticket whose own result was fixed while a smaller look-alike stayed. No fix, issue or mute moves between ids, which is what [the earlier attempt](bugs/a-look-alikes-fix-closed-a-filed-bug.md) feared. The look-alike's return is still noticed, since it has an entry of its own.
 
-A duplicate that a fix has set apart, and whose result a mute of another open bug covers, fails no night. It keeps its own entry.
+A duplicate that a fix has set apart, and whose result a mute of another open bug covers, fails no night. It keeps its own entry. The first version excused any entry that a fix had made, and the seeded model showed that it hid the return of a fixed bug.
 
 A failure that was never minimized is held against the muted bug's results by the test that tells a search that it has slipped. If it contradicts them all, the night has no verdict. How often that happens by chance on a real controller was not measured. To have the farm search such a failure by itself would be better, and needs the difference in the classes of packs, whose ids are stored.
 

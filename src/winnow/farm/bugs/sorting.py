@@ -239,19 +239,24 @@ class Sorter:
         return jobs
 
     def is_muted_elsewhere(self, bug: Bug) -> bool:
-        """Whether a fix has set these failures apart, and each has since been minimized to a result
-        that the mute of another open bug covers.
+        """Whether these are unexamined duplicates that a fix has set apart, and each has since been
+        minimized to a result that the mute of an unrelated open bug covers.
         """
 
+        if bug.split_unix_s is None or bug.fixed_build:
+            return False
+        related = {bug.bug, *map(self.resolve, bug.split_from)}
+
         def is_covered(failure: Failure) -> bool:
-            job = self._minimized_by.get(self._members[failure.job].trace)
+            trace = self._members[failure.job].trace
+            job = self._minimized_by.get(trace) if self._splits.has_trace(trace) else None
             if job is None or (pile := self._members[job].own_pile) not in self._piles:
                 return False
             other = self._summary(pile)
-            is_muted = other.bug.state == "muted" and other.bug.bug != bug.bug
+            is_muted = other.bug.state == "muted" and other.bug.bug not in related
             return is_muted and not self.mutes.uncovered_among([job], other.bug.bug, other.failures)
 
-        return bug.split_unix_s is not None and all(map(is_covered, self.failures(bug.bug)))
+        return all(map(is_covered, self.failures(bug.bug)))
 
     def unsorted_duplicates(self, bug: str) -> list[records.UnsortedDuplicate]:
         """The failures that may be of this bug, though they are not listed under it."""
