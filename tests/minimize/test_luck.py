@@ -62,6 +62,11 @@ def test_eight_misses_do_not_make_an_input_of_a_flaky_bug_needed(seed: int) -> N
     assert ledger.best and ledger.best.inputs == 4
 
 
+@pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
+def test_the_result_of_a_rare_bug_has_no_needless_input() -> None:
+    assert "a needless input" not in flaws_of(89009)[1]
+
+
 @dataclass(frozen=True)
 class Unlucky(Bug):
     """It does not need input 5. But every replay without that input happens to miss."""

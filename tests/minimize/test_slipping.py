@@ -188,9 +188,15 @@ def test_a_result_claims_no_more_than_its_violation_since_two_bugs_can_look_like
     assert "two bugs may look alike" in claim and "the original trace too" in claim
 
 
-def test_a_hit_with_the_recorded_mishap_is_not_doubted_for_its_diagnosis() -> None:
+@pytest.mark.parametrize("has_it", [True, False])
+def test_a_hit_with_the_recorded_mishap_counts_and_says_that_its_diagnosis_differs(
+    has_it: bool,
+) -> None:
     guard = SlipGuard(Flapping(60, (RACE,), recorded=BY_A_TIMER).outline(), lambda scene: scene)
-    for lead, has_it in ((Subsequence(FLAPS), False), (Subsequence(FLAPS[1:]), True)):
-        hit = Attempt("reproduced", lead.identity(), diagnosis=BY_A_RACE)
-        guard.record(lead, replace(hit, has_recorded_mishap=has_it))
-        assert bool(guard.doubt(lead)) != has_it
+    whole, lead = Subsequence(FLAPS), Subsequence(FLAPS[1:])
+    for _ in range(2):
+        guard.record(whole, Attempt("reproduced", whole.identity(), diagnosis=BY_A_TIMER))
+    hit = Attempt("reproduced", lead.identity(), diagnosis=BY_A_RACE, has_recorded_mishap=has_it)
+    guard.record(lead, hit)
+    assert guard.is_another_bug(hit) != has_it
+    assert "may be another bug" in guard.doubt(lead)

@@ -63,17 +63,17 @@ class SlipGuard:
         self._aimed: list[Subsequence] = []
         self._tries: Counter[Subsequence] = Counter()
         self._hits: dict[Subsequence, list[Diagnosis]] = defaultdict(list)
+        # These count whatever their diagnosis. If that differs, a result still says so.
+        self._with_the_mishap: set[Subsequence] = set()
         self._subsequences: dict[str, Subsequence] = {}  # those that have hit, by identity
 
     def record(self, subsequence: Subsequence, attempt: Attempt) -> None:
         self._tries[subsequence] += 1
         if subsequence in self._scenes[-1:] and attempt.history and not self._aimed:
             self._aimed = _aimed_at_each_window(subsequence, attempt.history, self._last_change)
-        if (
-            attempt.outcome == "reproduced"
-            and attempt.diagnosis
-            and not attempt.has_recorded_mishap
-        ):
+        if attempt.has_recorded_mishap:
+            self._with_the_mishap.add(subsequence)
+        if attempt.outcome == "reproduced" and attempt.diagnosis is not None:
             self._hits[subsequence].append(attempt.diagnosis)
             self._subsequences[attempt.subsequence] = subsequence
             self.version += not self._difference(attempt.diagnosis)
@@ -86,7 +86,8 @@ class SlipGuard:
         """
         subsequence = self._subsequences.get(attempt.subsequence)
         seen = self._diagnosis_of(subsequence) if subsequence else None
-        return attempt.outcome == "reproduced" and seen is not None and self._is_refuted(seen)
+        is_open = attempt.outcome == "reproduced" and subsequence not in self._with_the_mishap
+        return is_open and seen is not None and self._is_refuted(seen)
 
     def experiment(self, lead: Subsequence) -> Subsequence | None:
         """Returns a trace whose replay would help to tell whether `lead` shows the recorded bug or
@@ -95,7 +96,7 @@ class SlipGuard:
         Returns None if there is no doubt, or if no further replay would help.
         """
         seen = self._diagnosis_of(lead)
-        if seen is None or self._is_refuted(seen):
+        if seen is None or self._is_refuted(seen) or lead in self._with_the_mishap:
             return None
         candidates = self._scenes[: self._is_unsure(seen)]
         if self._difference(seen):  # any two hits of the recorded mistake would settle it
