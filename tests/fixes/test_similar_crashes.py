@@ -126,6 +126,12 @@ def test_the_true_fix_of_a_rare_crash_passes_beside_a_commoner_one_with_its_stat
     assert verdicts({fixed: 0.25, other: 0.4}, {other: 0.4})["fixed"] >= 19
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two rates are too close")
+def test_the_true_fix_of_a_rare_logged_exception_passes_beside_a_commoner_one() -> None:
+    fixed, other = python("reroute", "KeyError: 1"), python("account", "ZeroDivisionError")
+    assert verdicts({fixed: 0.25, other: 0.4}, {other: 0.4})["fixed"] >= 19
+
+
 def test_a_declared_name_lets_the_fix_of_a_rare_crash_pass_beside_a_commoner_one() -> None:
     old, new = {"FATAL route": 0.15, "FATAL lease": 0.4}, {"FATAL lease": 0.4}
     assert verdicts(old, new)["fixed"] < verdicts(old, new, name="FATAL .*")["fixed"]

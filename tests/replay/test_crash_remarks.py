@@ -186,6 +186,18 @@ def test_another_build_has_the_crash_without_its_chance_remark(tmp_path: Path) -
     assert winnow("replay", trace, "--target", new)[1]["reproduced"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a fix may have removed it")
+def test_another_build_has_the_crash_without_a_remark_that_the_old_one_always_made(
+    tmp_path: Path,
+) -> None:
+    old, new = (
+        make_target(tmp_path / name, f"def react(switch): sys.exit({words!r})")
+        for name, words in (("old", "a peer is slow\nno route"), ("new", "no route"))
+    )
+    if not winnow("replay", failure(tmp_path, old, 1), "--target", new)[1]["reproduced"]:
+        pytest.fail("it was taken for another crash")
+
+
 def test_another_builds_own_complaint_after_a_caught_stack_makes_another_crash() -> None:
     logs = (python("f", f"OSError\nERROR {it}\nINFO bye") for it in ("no route", "a lease is old"))
     recorded, seen = map(crash, logs)

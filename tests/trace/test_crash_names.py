@@ -263,6 +263,14 @@ def test_a_random_word_is_found_in_a_crash_that_seldom_comes_back() -> None:
     assert "reproduced" in outcomes("cannot open qhzkwa", logs)
 
 
+@pytest.mark.xfail(
+    reason="the eighth crash only ends the proof", raises=AssertionError, strict=True
+)
+def test_eight_rare_crashes_with_a_random_word_make_a_hit() -> None:
+    logs = [log for hit in worded("cannot open WORD", *NAMES) for log in (hit, *["bye"] * 9)]
+    assert "reproduced" in outcomes("cannot open qhzkwa", logs)
+
+
 def test_a_result_keeps_the_input_that_brings_the_complaint_before_a_farewell(
     tmp_path: Path,
 ) -> None:
