@@ -30,6 +30,9 @@ Only the last design was built, so the others have arguments and no figures.
 | ARP's repeats | Winnow repeats an unanswered question whenever the neighbour's kernel changes, and lets questions cross a silent link |
 | A neighbour's entry going stale | Winnow removes it when the carrier comes back, or the neighbour changes its MAC address |
 
+To remove an entry was not enough. Correct BIRD was blamed in 3 of 12 fuzzing runs, and in the one that we looked into, both ends of a link that had come back were still waiting to repeat a question from before. The whole of `grace` had been skipped within that second.
+The entry is often there again straight after its removal, perhaps because TCP repeats a SYN on the error. So no time is skipped while a kernel is still asking at a port that has just come up. Six runs then waited 38 times, for a second at most, and none was blamed.
+
 All namespaces of a machine share 1,024 neighbours, which the permanent entries of the old design did not count among. So the expected ones are made in advance as "externally learned", which are exempt too, and a violation has no verdict if the table has overflowed during the run.
 
 ## Probes

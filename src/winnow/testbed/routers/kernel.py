@@ -110,6 +110,11 @@ class RouterKernel:
             if expected := next(links, self._hosts.get(port)):
                 kernel_tables.make_room_for_neighbour(self._near, index, expected)
 
+    def is_asking_at(self, port: int) -> bool:
+        """Whether the kernel still waits for a neighbour's address at this port, which is up."""
+        index = _FIRST_INDEX + port
+        return self._carriers[port] and kernel_tables.is_asking_for_a_neighbour(self._near, index)
+
     def set_hosts(self, hosts: Mapping[int, str]) -> list[int]:
         """Takes the address of the host at each port that has one. Returns the new ones' ports."""
         before, self._hosts = self._hosts, hosts

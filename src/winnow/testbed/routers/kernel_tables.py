@@ -29,6 +29,7 @@ _UNICAST, _DEAD = 1, 0x1
 _OBJECTS_ID, _OBJECTS_GROUP, _OBJECTS_INTERFACE = 1, 2, 5
 _NEIGHBOUR = struct.Struct("=B3xiHBx")  # the family, the interface, the state and the flags
 _IS_FIXED, _IS_NOT_COLLECTED, _EXCLUSIVE = 0x80 | 0x40, 0x10, 0x200
+_INCOMPLETE = 0x01
 _TABLES_COUNTS, _OVERFLOWS = 7, struct.Struct("=80xQ")
 _ADDRESS_BYTES = {socket.AF_INET: 4, socket.AF_INET6: 16}
 # Of links, neighbours, the addresses, routes and rules of IPv4 and IPv6, settings and next hops.
@@ -179,6 +180,11 @@ def forget_neighbours(kernel: socket.socket, index: int) -> None:
             body = _NEIGHBOUR.pack(family, index, 0, 0) + attribute(_DESTINATION, address)
             with suppress(FileNotFoundError):
                 ask(kernel, _DELETE_NEIGHBOUR, ACKNOWLEDGE, body)
+
+
+def is_asking_for_a_neighbour(kernel: socket.socket, index: int) -> bool:
+    entries = map(_NEIGHBOUR.unpack_from, ask(kernel, _GET_NEIGHBOUR, DUMP, bytes(_NEIGHBOUR.size)))
+    return any(its_index == index and state == _INCOMPLETE for _, its_index, state, _ in entries)
 
 
 def make_room_for_neighbour(kernel: socket.socket, index: int, host: str) -> None:

@@ -57,6 +57,7 @@ class RouterTestbed(Testbed):
         self._rewirings = -1  # the network's count, when the kernels were last made to agree
         self._powered = set(self._plans)
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
+        self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
         self._macs: dict[Place, bytes] = {}
         self._probed_anew_at_s = 0.0
         super().__post_init__()
@@ -134,7 +135,8 @@ class RouterTestbed(Testbed):
     def _skip(self, longest_s: float) -> bool:
         """A kernel's timer runs in real time, so none is skipped while one may mend a session."""
         if self.now_s - self.changed_s < _LONGEST_WAIT_FOR_A_KERNEL_S and self.is_still:
-            self.is_still = not self.wiring.awaits_a_kernel()
+            self._raised = {it for it in self._raised if self._kernels[it[0]].is_asking_at(it[1])}
+            self.is_still = not (self._raised or self.wiring.awaits_a_kernel())
         return super()._skip(longest_s)
 
     @property
@@ -183,6 +185,7 @@ class RouterTestbed(Testbed):
         except OSError as error:
             raise testbed_failure(f"a router's interface cannot be changed: {error}") from error
         for place in sorted(self._severed.keys() - dark):
+            self._raised.add(place)
             for stream in self._severed.pop(place):
                 stream.reset()
         for switch in sorted(self._plans.keys() - self._powered - wiring.down_switches):
