@@ -61,3 +61,10 @@ On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of C
 ## `hitless`
 
 An outage's time does not run while Winnow holds a message, since that may be the repair. FRR's issue 22623 needs a held OPEN, though. So the first message of a session is an exception: to hold it is no different from a neighbour that starts late.
+
+## Still open
+
+An independent check found these two, and no fix has been tried.
+
+- Hosts do not ask for their gateway by ARP. They could ask for the router's address on their port before each first probe, but a router that renumbers or bridges that port must then say which address it has.
+- A link counts as started for good once a session has crossed it. In 1 run of 6 on an overloaded machine, one had failed again when the start was judged. The wait could look at the sessions that are open now.
