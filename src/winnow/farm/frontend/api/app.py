@@ -45,7 +45,9 @@ def make_app(
     app.state.context = Context(
         coordinator, tokens, max_trace_bytes, cookie_secret, rotation, access, serves_only_its_owner
     )
-    app.get("/health", responses=gives(Ready))(health)
+    answers = gives(Ready)
+    answers[200]["content"]["text/plain"] = {}  # with `as_metrics`
+    app.get("/health", responses=answers)(health)
     for module in (ingest, reading, bugs, admin, metrics, pages, session):
         app.include_router(module.router)
     for kind in (ApiError, BadInputError, StoreError, RequestValidationError, HTTPException):
