@@ -45,7 +45,6 @@ from winnow.farm.scheduling.health.setbacks import IN_A_ROW, MOST_SICK_MACHINES,
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.outcome import Reason
-from winnow.trace.words import counted
 
 # No coordinator reads a trace, so none knows how long its replay may rightly take. This covers the
 # installation of a build and a whole night's run. Whoever cannot wait for it cancels the job.
@@ -293,6 +292,4 @@ class ReplayRun(LoggedRun):
         if not self.is_over:
             return JobProgress(self._open_state(), replays=replays)
         hits = sum(each.outcome == "reproduced" for each in self._ended.values())
-        return JobProgress(
-            "done", f"reproduced in {hits} of {counted(replays, 'replay')}", replays=replays
-        )
+        return JobProgress("done", f"reproduced in {hits} of {replays} replays", replays=replays)
