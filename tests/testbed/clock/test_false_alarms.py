@@ -360,7 +360,7 @@ def test_a_controller_that_asks_an_outside_program_through_a_file_is_not_blamed(
     require_clean_on_both_clocks(asks_outside, tmp_path)
 
 
-def test_nor_is_it_blamed_in_the_replay_of_another_builds_trace(
+def test_a_question_through_an_outside_file_is_not_blamed_on_another_build(
     asks_outside: Path, tmp_path: Path
 ) -> None:
     buggy, trace = make_target(tmp_path / "old", "def react(switch): 1 / 0"), tmp_path / "run.trace"
