@@ -73,7 +73,12 @@ def _require_a_true_clock(run: Run, plan: ReplayPlan, is_whole: bool) -> None:
 
 
 def _phases(
-    player: ReplayPlayer, played_s: float, began_s: float, planned_s: float, stopped_s: float
+    player: ReplayPlayer,
+    played_s: float,
+    began_s: float,
+    planned_s: float,
+    stopped_s: float,
+    ended_s: float,
 ) -> Phases:
     """`played_s` is when the replay stopped by the run's own clock, as the player's times are."""
     inputs_s = player.last_input_real_s - player.started_real_s
@@ -83,7 +88,7 @@ def _phases(
         startup_s=stopped_s - planned_s - inputs_s - ending_s,
         inputs_s=inputs_s,
         ending_s=ending_s,
-        teardown_s=time.monotonic() - stopped_s,
+        teardown_s=ended_s - stopped_s,
     )
 
 
@@ -245,11 +250,12 @@ class Replayer:
                     fingerprinter = self.planner.fingerprinter
                     history = history_of(*player.first_round, fingerprinter, plan.habits)
                     attempt = replace(attempt, history=history)
+                ended_s = time.monotonic()
                 attempt = replace(
                     attempt,
-                    seconds=time.monotonic() - began_s,
+                    seconds=ended_s - began_s,
                     cpu_s=Usage.so_far().since(usage_before).cpu_s,
-                    phases=_phases(player, played_s, began_s, planned_s, stopped_s),
+                    phases=_phases(player, played_s, began_s, planned_s, stopped_s, ended_s),
                     skipped_s=run.testbed.poller.skipped_s,
                 )
                 encode = msgspec.msgpack.encode
