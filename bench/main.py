@@ -9,7 +9,7 @@ then needs a shell command that kills a store, a coordinator and a tenth of the 
 
 Every result is checked. A scripted trace's must have the planted inputs, and a found one's is
 replayed while the controller notes which bug fires. `python -m bench.found audit out/found --label
-farm` replays those twenty times more, and `python -m bench.waits` shows where the time went.
+farm` replays those twenty times more, and `python -m bench.table` shows where the time went.
 """
 
 import argparse
@@ -32,13 +32,15 @@ import msgspec
 from msgspec import Struct
 
 from bench.corpus import BUGS, SIZES, Case, make_case
+from bench.corpus.far import PLOTS
 from bench.disguise import disguised
 from bench.farm.rig import Rig, farm_or_local, machine
 from bench.found.records import Fuzzed, Searched, failures_in, save
 from bench.found.subjects import UNKNOWN
-from bench.meanwhile import busy, worker_seconds
+from bench.meanwhile import Request, busy, worker_seconds
 from bench.morning.fuzzed import culprit
 from bench.second_controller.causes import CAUSES as HERONS_BUGS
+from bench.second_controller.causes import FAR_CAUSES
 from bench.second_controller.full_size import make_heron_case
 from winnow.farm.client import Client, FarmError
 from winnow.farm.model.jobs import Job
@@ -46,9 +48,7 @@ from winnow.farm.records.history import JobHistory
 from winnow.minimize.certificate import CertificateError, verify
 
 POLL_S = 0.5
-# Two of Kestrel's and two of Heron's. In the first of each, an early cause touches nothing that the
-# violation names. In the second, the symptom shows long after a cause, or far from it.
-FAR_APART = ["leaked-grant", "stale-retirement", "spent-guards", "retired-group"]
+MOST = 0.9  # of the jobs. What comes after them is the long tail
 LOSE_AFTER_S = 10.0
 FULL_SIZE_EVENTS = SIZES["full"].allowed_events.start
 
@@ -84,6 +84,13 @@ class Row(Struct):
     cpu_s: float  # of the replays that ended
     status: Job
     history: JobHistory
+    is_far: bool = False  # whether its planted causes lie far apart
+    size_bytes: int = 0
+    acknowledged_s: float = 0.0
+
+    @property
+    def name(self) -> str:
+        return f"{self.bug}{' (far)' * self.is_far} {self.seed}"
 
 
 class Measurement(Struct):
@@ -91,14 +98,20 @@ class Measurement(Struct):
     began_unix_s: float
     rows: list[Row]
     worker_s: dict[str, float]  # of the whole farm, by "activity/whether tasks were waiting"
+    worker_s_until_most: dict[str, float] = {}  # the same, until MOST of the jobs had ended
+    requests: list[Request] = []  # of the other clients
 
 
-def choose_mix(count: int, seed: int) -> list[str]:
-    """Every other trace has its causes far apart. The bugs of each half take turns."""
+def choose_mix(count: int, seed: int) -> list[tuple[str, bool]]:
+    """Each trace's bug, and whether its causes lie far apart, as those of two in five do.
+
+    The far ones are Kestrel's and Heron's, and the others are Kestrel's. The bugs take turns.
+    """
     chance = random.Random(seed)
-    others = sorted({*BUGS, *HERONS_BUGS} - {*FAR_APART})
-    halves = [cycle(chance.sample(names, len(names))) for names in (FAR_APART, others)]
-    return [next(halves[at % 2]) for at in range(count)]
+    near, far = (
+        cycle(chance.sample(names, len(names))) for names in ([*BUGS], [*PLOTS, *FAR_CAUSES])
+    )
+    return [(next(far), True) if at % 5 in (1, 3) else (next(near), False) for at in range(count)]
 
 
 def choose_found(folder: Path, count: int) -> list[Found]:
@@ -117,8 +130,13 @@ def measure(client: Client, cases: list[Case | Found], name: str, limit_s: float
     workers, seconds_before = client.farm().workers, worker_seconds()
     began_s, began_unix_s = time.monotonic(), time.time()
     print(f"submitting at {began_unix_s:.1f}", file=sys.stderr)
+
+    def submit(file: bytes) -> tuple[str, float]:
+        return str(client.submit(file).job), time.monotonic() - began_s
+
     with ThreadPoolExecutor(len(files)) as pool:
-        jobs = [str(receipt.job) for receipt in pool.map(client.submit, files)]
+        acknowledged_s = dict(pool.map(submit, files))
+        jobs, until_most = list(acknowledged_s), None
         waits_s: dict[str, float] = {}
         while len(waits_s) < len(jobs) and time.monotonic() - began_s < limit_s:
             time.sleep(POLL_S)
@@ -128,10 +146,25 @@ def measure(client: Client, cases: list[Case | Found], name: str, limit_s: float
                         waits_s[job.job] = time.monotonic() - began_s
                         progress = f"{len(waits_s)} of {len(jobs)} after {waits_s[job.job]:.0f} s"
                         print(progress, file=sys.stderr)
+            if until_most is None and len(waits_s) >= MOST * len(jobs):
+                until_most = pool.submit(_spent_since, seconds_before)
         spent = _spent_since(seconds_before)
         list(pool.map(client.cancel, jobs))
-        rows = pool.map(partial(_judge, client), cases, jobs, map(waits_s.get, jobs))
-        return Measurement(workers, began_unix_s, list(rows), spent)
+        rows = list(pool.map(partial(_row_of, client), cases, jobs, map(waits_s.get, jobs)))
+    for row, file in zip(rows, files, strict=True):
+        row.size_bytes, row.acknowledged_s = len(file), acknowledged_s[row.job]
+    return Measurement(
+        workers, began_unix_s, rows, spent, until_most.result() if until_most else spent
+    )
+
+
+def judge(client: Client, cases: list[Case | Found], rows: list[Row]) -> None:
+    """Some results are replayed for this, so it must wait until the other load is over."""
+    judged = [(case, row) for case, row in zip(cases, rows, strict=True) if row.status.result]
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        answers = [pool.submit(compare, client.fetch(row.job), case) for case, row in judged]
+    for (_, row), answer in zip(judged, answers, strict=True):
+        row.answer = answer.result()
 
 
 def _spent_since(before: dict[str, Counter[str]]) -> dict[str, float]:
@@ -143,7 +176,7 @@ def _spent_since(before: dict[str, Counter[str]]) -> dict[str, float]:
     return dict(spent)
 
 
-def _judge(client: Client, case: Case | Found, job_id: str, wait_s: float | None) -> Row:
+def _row_of(client: Client, case: Case | Found, job_id: str, wait_s: float | None) -> Row:
     job, history = client.status(job_id), client.history(job_id)
     attempts = history.attempts
     return Row(
@@ -152,7 +185,7 @@ def _judge(client: Client, case: Case | Found, job_id: str, wait_s: float | None
         job=job.job,
         state=job.state,
         wait_s=wait_s if job.state == "done" else None,
-        answer=compare(client.fetch(job.job), case) if job.result else "none",
+        answer="none",
         inputs=job.inputs,
         orderings=job.orderings,
         replays=len(attempts),
@@ -162,6 +195,7 @@ def _judge(client: Client, case: Case | Found, job_id: str, wait_s: float | None
         cpu_s=sum(each.cpu_s for each in attempts),
         status=job,
         history=history,
+        is_far=isinstance(case, Case) and case.is_far,
     )
 
 
@@ -175,8 +209,8 @@ def compare(result: bytes, case: Case | Found) -> str:
         return "same bug" if case.bug in (*noted, UNKNOWN) else f"wrong: {'+'.join(noted)}"
     if not kept.issuperset(case.cause):
         # Noise that is put in with no pauses may set the same bug off.
-        is_herons = case.bug in HERONS_BUGS  # which has only that one bug on
-        return "same bug" if is_herons or culprit(result) == case.bug else "wrong"
+        is_alone = case.bug in HERONS_BUGS or case.is_far  # no other bug is on, and notes may lack
+        return "same bug" if is_alone or culprit(result) == case.bug else "wrong"
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
 
 
@@ -204,7 +238,7 @@ def report(measurement: Measurement) -> bool:
     for row in sorted(rows, key=lambda each: each.wait_s or float("inf")):
         wait = "never" if row.wait_s is None else f"{row.wait_s:.0f} s"
         print(
-            f"{row.bug:<22} seed {row.seed:<8} {row.state:<13} {wait:>7}  {row.answer:<9}"
+            f"{row.name:<31} {row.state:<13} {wait:>7}  {row.answer:<9}"
             f"{row.inputs} inputs, {row.orderings} orderings, {row.worker_s:4.0f} core-s,"
             f"{row.replays:>5} replays ({row.inconclusive} inconclusive, {row.lost} lost)"
         )
@@ -256,8 +290,11 @@ def _parse() -> argparse.Namespace:
     parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
     parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")
     parser.add_argument("--ingest", type=float, default=0, help="GB a minute to save meanwhile")
+    parser.add_argument("--readers", type=int, default=0, help="that poll meanwhile, each second")
+    parser.add_argument("--only-record", action="store_true", help="fill --corpus, and end")
     parser.add_argument("--lose", nargs="?", const="", metavar="COMMAND", help="10 s in")
     parser.add_argument("--limit-s", type=float, default=1800)
+    parser.add_argument("--results", type=Path, help="a folder for the results' files")
     parser.add_argument("--json", type=Path, help="write every job's history here")
     arguments = parser.parse_args()
     if arguments.lose == "" and not arguments.workers:
@@ -273,10 +310,12 @@ def _scripted(arguments: argparse.Namespace) -> list[Case]:
         return list(pool.map(partial(_record, arguments), bugs, seeds))
 
 
-def _record(arguments: argparse.Namespace, bug: str, seed: int) -> Case:
+def _record(arguments: argparse.Namespace, kind: tuple[str, bool], seed: int) -> Case:
+    bug, is_far = kind[0], kind[1] and arguments.size != "small"
     if bug in HERONS_BUGS:
-        return make_heron_case(bug, seed, arguments.size, arguments.corpus)
-    return make_case(bug, seed, arguments.size, arguments.corpus, arguments.all_bugs)
+        return make_heron_case(bug, seed, arguments.size, arguments.corpus, is_far)
+    all_bugs = arguments.all_bugs and not is_far
+    return make_case(bug, seed, arguments.size, arguments.corpus, all_bugs, is_far)
 
 
 def _lose_machines(rig: Rig | None, command: str) -> None:
@@ -295,18 +334,23 @@ def main() -> None:
     folder = arguments.found
     chosen = choose_found(folder, arguments.traces) if folder else _scripted(arguments)
     cases: list[Case | Found] = [*chosen] * arguments.copies
+    if arguments.only_record:
+        return
     paths = [case.path for case in chosen]
-    with (
-        farm_or_local(arguments.workers) as rig,
-        busy(paths, arguments.campaigns, arguments.ingest),
-    ):
+    with farm_or_local(arguments.workers) as rig:
         client = Client.from_environment()
-        if arguments.lose is not None:
-            threading.Timer(LOSE_AFTER_S, _lose_machines, (rig, arguments.lose)).start()
-        measurement = measure(client, cases, arguments.name, arguments.limit_s)
+        with busy(paths, arguments.campaigns, arguments.ingest, arguments.readers) as requests:
+            if arguments.lose is not None:
+                threading.Timer(LOSE_AFTER_S, _lose_machines, (rig, arguments.lose)).start()
+            measurement = measure(client, cases, arguments.name, arguments.limit_s)
+        measurement.requests = requests
+        judge(client, cases, measurement.rows)
         for case, row in zip(cases, measurement.rows, strict=True):
             if isinstance(case, Found):
                 keep_for_audit(client, case, row, arguments.label)
+            if arguments.results and row.status.result:
+                arguments.results.mkdir(parents=True, exist_ok=True)
+                (arguments.results / case.path.name).write_bytes(client.fetch(row.job))
     if arguments.json:
         arguments.json.write_bytes(msgspec.json.encode(measurement))
     sys.exit(not report(measurement))

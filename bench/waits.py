@@ -35,7 +35,7 @@ class Task(Struct):
     began_s: float  # since the submission
     ended_s: float
     parts: list[tuple[str, float]]
-    in_batch: bool = False
+    attempt: AttemptRow | None = None
 
     @property
     def has_answered(self) -> bool:
@@ -45,7 +45,7 @@ class Task(Struct):
 def _of_attempt(row: AttemptRow, zero_s: float, end_s: float) -> Task:
     began_s, ended_s = row.started_unix_s - zero_s, (row.ended_unix_s or end_s) - zero_s
     if row.timing is None or row.phases is None:
-        return Task(began_s, ended_s, [("stopped", ended_s - began_s)])
+        return Task(began_s, ended_s, [("stopped", ended_s - began_s)], row)
     seconds, phases = row.timing.seconds, row.phases
     parts = [
         ("fetch, load", seconds.get("fetch", 0) + seconds.get("load", 0) + phases.plan_s),
@@ -55,7 +55,7 @@ def _of_attempt(row: AttemptRow, zero_s: float, end_s: float) -> Task:
         ("tear-down, log", phases.teardown_s + seconds.get("save", 0)),
     ]
     rest_s = ended_s - began_s - sum(part_s for _, part_s in parts)
-    return Task(began_s, ended_s, [("queue, ledger", rest_s), *parts], row.in_batch)
+    return Task(began_s, ended_s, [("queue, ledger", rest_s), *parts], row)
 
 
 def _of_chore(row: ChoreRow, zero_s: float) -> Task:
@@ -74,18 +74,20 @@ def tasks_of(row: Row, zero_s: float) -> list[Task]:
     return sorted(tasks, key=lambda each: each.began_s)
 
 
-def chain_of(tasks: list[Task], wait_s: float) -> tuple[Counter[str], int]:
-    """The seconds of each part along the chain, and the count of its tasks."""
+def chain_of(tasks: list[Task], wait_s: float) -> tuple[Counter[str], list[Task]]:
+    """The seconds of each part along the chain, and its tasks from the first on."""
     parts: Counter[str] = Counter()
-    now_s, rounds = wait_s, 0
+    now_s = wait_s
+    chain: list[Task] = []
     answered = [each for each in tasks if each.has_answered]
     while earlier := [each for each in answered if each.ended_s <= now_s + _ANSWER_TO_TASK_S]:
         task = max(earlier, key=lambda each: each.ended_s)
         answered.remove(task)
         parts.update(dict(task.parts))
-        now_s, rounds = task.began_s, rounds + 1
+        now_s = task.began_s
+        chain.insert(0, task)
     parts.update({"queue, ledger": wait_s - parts.total()})
-    return parts, rounds
+    return parts, chain
 
 
 def _draw_tasks(axes: Axes, tasks: list[Task]) -> None:
@@ -99,7 +101,7 @@ def _draw_tasks(axes: Axes, tasks: list[Task]) -> None:
         for part, seconds in task.parts:
             axes.barh(lane, seconds, left=at_s, height=0.8, color=COLOURS[part])
             at_s += seconds
-        if task.in_batch:
+        if task.attempt and task.attempt.in_batch and task.has_answered:
             width_s = task.ended_s - task.began_s
             axes.barh(lane, width_s, left=task.began_s, height=0.8, fill=False, linewidth=1.2)
     axes.set(ylabel="Tasks side by side", yticks=[])
@@ -135,9 +137,9 @@ def main() -> None:
     measurement = msgspec.json.decode(arguments.measurement.read_bytes(), type=Measurement)
     rows = sorted((row for row in measurement.rows if row.wait_s), key=lambda row: row.wait_s or 0)
     for row in (rows[len(rows) // 2], *rows[-3:]):
-        parts, rounds = chain_of(tasks_of(row, measurement.began_unix_s), row.wait_s or 0)
+        parts, chain = chain_of(tasks_of(row, measurement.began_unix_s), row.wait_s or 0)
         listed = "; ".join(f"{part} {seconds:.1f}" for part, seconds in parts.most_common())
-        print(f"{row.bug} {row.seed}: {row.wait_s:.0f} s, {rounds} tasks in a row: {listed}")
+        print(f"{row.bug} {row.seed}: {row.wait_s:.0f} s, {len(chain)} tasks in a row: {listed}")
     if arguments.plot:
         draw(measurement, rows, arguments.plot)
 

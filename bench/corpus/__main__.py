@@ -9,24 +9,27 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from bench.corpus import BUGS, SIZES, CorpusError, make_case
+from bench.corpus.far import PLOTS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bug", choices=BUGS, nargs="+", default=list(BUGS), help="default: each")
+    parser.add_argument("--bug", choices=BUGS, nargs="+", help="default: each")
     parser.add_argument("--seed", type=int, nargs="+", default=[1])
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--all-bugs", action="store_true", help="record with all ten switched on")
+    parser.add_argument("--far", action="store_true", help="with causes far apart: see far.py")
     parser.add_argument("--jobs", type=int, default=1, help="recordings at a time")
     parser.add_argument("-o", "--out", type=Path, required=True, help="a folder")
     arguments = parser.parse_args()
 
     failures = 0
+    options = arguments.size, arguments.out, arguments.all_bugs, arguments.far
     with ProcessPoolExecutor(arguments.jobs) as pool:
         futures = [
-            pool.submit(make_case, bug, seed, arguments.size, arguments.out, arguments.all_bugs)
+            pool.submit(make_case, bug, seed, *options)
             for seed in arguments.seed
-            for bug in arguments.bug
+            for bug in arguments.bug or (PLOTS if arguments.far else BUGS)
         ]
         for future in as_completed(futures):
             try:

@@ -10,7 +10,8 @@ from typing import NamedTuple
 import msgspec
 
 from bench.corpus.cast import choose_cast
-from bench.corpus.catalogue import BUGS, PlantedBug
+from bench.corpus.catalogue import BUGS, Cause, PlantedBug
+from bench.corpus.far import PLOTS, CloseMotifs, choose_stage, spread
 from bench.corpus.kestrel import Note, kestrel, noting, read_notes
 from bench.corpus.noise import Noise
 from winnow.testbed.recorder import record
@@ -59,6 +60,7 @@ class Case(msgspec.Struct, frozen=True):
     events: int
     seconds: float
     rejected: tuple[str, ...]  # why each earlier recording was thrown away
+    is_far: bool = False  # whether its causes lie far apart, among noise that is close to them
 
     @property
     def retries(self) -> int:
@@ -73,6 +75,7 @@ class Script:
         cast = choose_cast(topology, self._rng)
         self.cause = bug.cause(cast)
         self.cause_numbers: list[int] = []
+        self.cause_inputs = bug.minimum_inputs
         self._bug = bug
         self._size = size
         self._noise = Noise(topology, cast, self._rng)
@@ -90,6 +93,12 @@ class Script:
             if burst:
                 yield SETTLE
         yield Line("settle", wait_s=max(0.0, self._symptom_due_s - time.monotonic()))
+
+    def flaw_in(self, notes: list[Note]) -> str | None:
+        for note in notes:
+            if (note.bug, note.subject, note.what) != (self._bug.name, self.cause.subject, "fired"):
+                return f"{note.bug} {note.what} at {note.subject}"
+        return None if notes else "the bug did not fire"
 
     def _bursts(self, testbed: Testbed) -> Iterator[list[Line]]:
         # A cause that starts a timer comes early, so that the noise runs on until the symptom.
@@ -121,14 +130,52 @@ class Script:
                 yield self._noise.burst(is_heavy=by_events < by_inputs)
 
 
-def make_case(bug: str, seed: int, size: str, folder: Path, all_bugs: bool = False) -> Case:
+class FarScript(Script):
+    """Plays one of the plots in far.py."""
+
+    def __init__(self, bug: PlantedBug, topology: Topology, size: Size, seed: str) -> None:
+        super().__init__(bug, topology, size, seed)
+        rng = self._rng
+        stage = choose_stage(topology, choose_cast(topology, rng), rng)
+        self._plot = plot = PLOTS[bug.name](stage)
+        self._parts_at = list(spread(len(plot.parts), rng))
+        self._motifs = CloseMotifs(topology, stage, bug.name, rng)
+        self._noise = Noise(topology, stage.cast, rng, self._motifs)
+        if plot.calm_from is not None:
+            self._failovers_at = [at * self._parts_at[plot.calm_from] for at in self._failovers_at]
+        self.cause = Cause("", [])
+        self.cause_inputs = sum(len(burst) for part in plot.parts for burst in part)
+
+    def flaw_in(self, notes: list[Note]) -> str | None:
+        """Harm that lies hidden is not noted, but the noise must have done none of its own."""
+        subjects = {note.subject for note in notes}
+        return f"it fired at {sorted(subjects)}" if len(subjects) > 1 else None
+
+    def _bursts(self, testbed: Testbed) -> Iterator[list[Line]]:
+        for index, (at, part) in enumerate(zip(self._parts_at, self._plot.labelled(), strict=True)):
+            yield from self._noise_until(at, testbed)
+            yield self._noise.mend_all()
+            if index == 0:
+                self._noise.spare(self._plot.spared)
+            if index == self._plot.calm_from:
+                self._failovers_at.clear()
+            for burst in part:
+                self._motifs.follow(burst)
+                yield self._noise.around(burst)
+
+
+def make_case(
+    bug: str, seed: int, size: str, folder: Path, all_bugs: bool = False, is_far: bool = False
+) -> Case:
     """Finds the case in the folder, or records it there. Raises CorpusError if no try is good."""
-    name = f"{bug}-{size}-{seed}{'-all' if all_bugs else ''}"
+    if is_far and (all_bugs or size == "small" or bug not in PLOTS):
+        raise CorpusError(f"a far case is medium or full, and has one bug on: {', '.join(PLOTS)}")
+    name = f"{bug}-{size}-{seed}{'-all' * all_bugs}{'-far' * is_far}"
     description, trace = folder / f"{name}.json", folder / f"{name}.winnow"
     if not description.exists():
         folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=folder) as scratch:
-            case = _record_case(BUGS[bug], seed, size, all_bugs, Path(scratch))
+            case = _record_case(BUGS[bug], seed, size, all_bugs, is_far, Path(scratch))
             draft = Path(scratch) / "case.json"
             draft.write_bytes(msgspec.json.encode(case, enc_hook=lambda _: trace.name))
             case.path.replace(trace)
@@ -138,15 +185,18 @@ def make_case(bug: str, seed: int, size: str, folder: Path, all_bugs: bool = Fal
     )
 
 
-def _record_case(bug: PlantedBug, seed: int, size: str, all_bugs: bool, scratch: Path) -> Case:
+def _record_case(
+    bug: PlantedBug, seed: int, size: str, all_bugs: bool, is_far: bool, scratch: Path
+) -> Case:
     topologies = SIZES[size].topologies
     spec = topologies[seed % len(topologies)]
     topology = load_topology(spec)
     target = kestrel(BUGS if all_bugs else [bug.name])
     rejected: list[str] = []
+    kind = FarScript if is_far else Script
     for attempt in range(_MOST_TRIES):
         trace, notes = scratch / f"{attempt}.winnow", scratch / f"{attempt}.notes"
-        script = Script(bug, topology, SIZES[size], f"{bug.name} {seed} {attempt}")
+        script = kind(bug, topology, SIZES[size], f"{bug.name} {seed} {attempt}")
         summary = record(target, topology, script.lines, trace, noting(notes), seed=seed)
         if flaw := _flaw(bug, SIZES[size], script, summary, read_notes(notes)):
             rejected.append(flaw)
@@ -164,6 +214,7 @@ def _record_case(bug: PlantedBug, seed: int, size: str, all_bugs: bool, scratch:
             events=summary.events,
             seconds=summary.seconds,
             rejected=tuple(rejected),
+            is_far=is_far,
         )
     raise CorpusError(f"{bug.name}, seed {seed}, {size}: no recording was good: {rejected}")
 
@@ -171,14 +222,16 @@ def _record_case(bug: PlantedBug, seed: int, size: str, all_bugs: bool, scratch:
 def _flaw(
     bug: PlantedBug, size: Size, script: Script, summary: Summary, notes: list[Note]
 ) -> str | None:
-    for note in notes:
-        if (note.bug, note.subject, note.what) != (bug.name, script.cause.subject, "fired"):
-            return f"{note.bug} {note.what} at {note.subject}"
     if not summary.violation:
         return "no violation"
-    if len(script.cause_numbers) < bug.minimum_inputs or script.cause_numbers[-1] >= summary.inputs:
+    if flaw := script.flaw_in(notes):
+        return flaw
+    if (
+        len(script.cause_numbers) < script.cause_inputs
+        or script.cause_numbers[-1] >= summary.inputs
+    ):
         return f"{summary.violation.invariant} before the cause was complete"
-    if not notes or summary.violation.invariant != bug.invariant:
+    if summary.violation.invariant != bug.invariant:
         return f"{summary.violation.invariant}, not by the planted cause"
     if summary.inputs < size.fewest_inputs or summary.events not in size.allowed_events:
         return f"the wrong size: {summary.inputs} inputs, {summary.events} events"

@@ -51,11 +51,11 @@ def _uplink(action: Action, cast: Cast, after: Selector | None = None) -> Line:
     return Line(action, a=cast.home, b=cast.uplink, after=after)
 
 
-def _move(host: Host, place: EdgePort | Host, after: Selector | None = None) -> Line:
+def move(host: Host, place: EdgePort | Host, after: Selector | None = None) -> Line:
     return Line("host-move", host=host.name, switch=place.switch, port=place.port, after=after)
 
 
-def _update_of(key: str) -> Selector:
+def update_of(key: str) -> Selector:
     return Selector(sender="master", contains=f'"{key}"')
 
 
@@ -65,7 +65,7 @@ def _takeover_gap(cast: Cast) -> Cause:
 
 
 def _lost_update(cast: Cast) -> Cause:
-    in_flight = _update_of(f"link/{cast.link_name}")
+    in_flight = update_of(f"link/{cast.link_name}")
     race = [_uplink("link-up", cast), _uplink("link-down", cast, in_flight)]
     return Cause(cast.link_name, [Step([_uplink("link-down", cast)], 0.6), Step(race, 1.0)])
 
@@ -80,15 +80,15 @@ def _half_handshake(cast: Cast) -> Cause:
 def _stuck_handover(cast: Cast) -> Cause:
     away = cast.spares[0]
     installing = Selector(away.switch, "to-switch", "FLOW_MOD")
-    race = [_move(cast.host, away), _move(cast.host, cast.host, installing)]
+    race = [move(cast.host, away), move(cast.host, cast.host, installing)]
     return Cause(cast.host.name, [Step(race, 1.0)])
 
 
 def _leaked_grant(cast: Cast) -> Cause:
     first, second = cast.spares[:2]
-    in_flight = _update_of(f"grant/{first.switch}:{first.port}")
-    race = [_move(cast.host, first), _move(cast.host, second, in_flight)]
-    return Cause(cast.stranger.name, [Step(race, 0.0), Step([_move(cast.stranger, first)], 1.0)])
+    in_flight = update_of(f"grant/{first.switch}:{first.port}")
+    race = [move(cast.host, first), move(cast.host, second, in_flight)]
+    return Cause(cast.stranger.name, [Step(race, 0.0), Step([move(cast.stranger, first)], 1.0)])
 
 
 def _assumed_master(cast: Cast) -> Cause:
@@ -105,19 +105,19 @@ def _damping_expiry(cast: Cast) -> Cause:
 
 
 def _stale_retirement(cast: Cast) -> Cause:
-    failure, escape = Line("switch-down", switch=cast.home), _move(cast.host, cast.spares[0])
+    failure, escape = Line("switch-down", switch=cast.home), move(cast.host, cast.spares[0])
     return Cause(cast.host.name, [Step([failure], 1.0), Step([escape], None)])
 
 
 def _tenth_move(cast: Cast) -> Cause:
-    steps = [Step([_move(cast.host, cast.spares[move % 3])], move / 10) for move in range(1, 11)]
+    steps = [Step([move(cast.host, cast.spares[count % 3])], count / 10) for count in range(1, 11)]
     return Cause(cast.host.name, steps)
 
 
 def _rollback_order(cast: Cast) -> Cause:
     lines = [
         Line("partition", replica="master", alias="old"),
-        _move(cast.host, cast.spares[0]),
+        move(cast.host, cast.spares[0]),
         Line("heal", replica="old", after=ELECTED),
     ]
     return Cause(cast.host.name, [Step(lines, 1.0)])

@@ -45,6 +45,8 @@ class Motifs:
     def __init__(self, topology: Topology, cast: Cast, rng: random.Random) -> None:
         self.claims = Claims()
         self.may_meddle = True
+        self.most_failures = _MOST_FAILURES_OF_A_LINK
+        self.most_moves = _MOST_MOVES_OF_A_HOST
         self._rng = rng
         self._topology = topology
         self._neighbours = neighbours_of(topology)
@@ -70,15 +72,22 @@ class Motifs:
             )
         )
 
-    def live_link(self) -> Motif | None:
+    def _choose_live_link(self) -> tuple[int, int]:
         """Mostly an uplink of a switch that has a host, since these are sure to carry routes."""
         link = self._rng.choice(self._live_links)
         if self._rng.random() < _UPLINK_SHARE:
             edge = self._rng.choice(list(self._places.values())).switch
             uplink = self._rng.choice(self._neighbours[edge])
             link = (min(edge, uplink), max(edge, uplink))
+        return link
+
+    def _choose_host(self) -> str:
+        return self._rng.choice(self._topology.hosts).name
+
+    def live_link(self) -> Motif | None:
+        link = self._choose_live_link()
         claim = Claim(exclusive=(link,), shared=link)
-        if self._uses[link] >= _MOST_FAILURES_OF_A_LINK or not self.claims.take(claim):
+        if self._uses[link] >= self.most_failures or not self.claims.take(claim):
             return None
         self._uses[link] += 1
         near = self._rng.choice(link)
@@ -143,10 +152,10 @@ class Motifs:
         return self.channel("backup")
 
     def move(self) -> Motif | None:
-        host = self._rng.choice(self._topology.hosts).name
+        host = self._choose_host()
         old, new = self._places[host], self._rng.choice(self._edge_ports)
         claim = Claim(exclusive=(host, old, new), shared=(old.switch, new.switch))
-        if new in self._places.values() or self._uses[host] >= _MOST_MOVES_OF_A_HOST:
+        if new in self._places.values() or self._uses[host] >= self.most_moves:
             return None
         if not self.claims.take(claim):
             return None

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from bench.corpus.cast import Cast
+from bench.corpus.claims import Claim
 from bench.corpus.motifs import AIM_WITHIN_S, Motif, Motifs
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Topology
@@ -21,9 +22,11 @@ _MOST_DRAWS = 30
 class Noise:
     """Each method gives the lines of one burst, without its settle."""
 
-    def __init__(self, topology: Topology, cast: Cast, rng: random.Random) -> None:
+    def __init__(
+        self, topology: Topology, cast: Cast, rng: random.Random, motifs: Motifs | None = None
+    ) -> None:
         self._rng = rng
-        self._motifs = motifs = Motifs(topology, cast, rng)
+        self._motifs = motifs = motifs or Motifs(topology, cast, rng)
         self._open: list[Motif] = []  # failures that have not been mended
         self._done: list[Motif] = []  # their claims end with the burst
         # These change no route, so they cannot disturb a race.
@@ -74,6 +77,11 @@ class Noise:
                 lines += self._play_in_order(self._draw(self._gentle, self._rng.randint(0, 2)))
             lines.append(line)
         return lines + self._play_in_order(self._draw(self._gentle, self._rng.randint(1, 3)))
+
+    def spare(self, claim: Claim) -> None:
+        """Leaves these things alone from now on. Only after `mend_all`."""
+        self._begin()
+        assert self._motifs.claims.take(claim)
 
     def _begin(self) -> None:
         for motif in self._done:

@@ -25,6 +25,7 @@ class Case:
     seed: int
     # Half of the failing links are then at the cause's own switches, and each settle has a `wait`.
     has_close_noise: bool = False
+    is_far: bool = False  # its cause is in FAR_CAUSES, and the noise moves the peers of its host
 
     @property
     def name(self) -> str:
@@ -107,7 +108,7 @@ def noise_for(case: Case, stage: Stage, bursts: list[list[Line]]) -> Iterator[li
             channel = {"switch": chance.choice(switches), "replica": chance.randrange(3)}
             yield [{"do": do, **channel} for do in ("channel-down", "channel-up")]
         elif 0.92 <= roll < 0.98 and case.bug not in FIRED_BY_MOVES:
-            host = topology.hosts[-1]
+            host = chance.choice(stage.peers) if case.is_far else topology.hosts[-1]
             yield [
                 {"do": "host-move", "host": host.name, "switch": place.switch, "port": place.port}
                 for place in (chance.choice(spares), host)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import networkx
 
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import EdgePort, Topology
 
 Line = dict[str, object]
 SETTLE: Line = {"do": "settle"}
@@ -108,6 +108,33 @@ def stale_barrier(stage: Stage) -> list[list[Line]]:
     release = {"do": "release", "switch": first.switch, "wait": 0.25}
     return [[hold, stage.move(first.switch, first.port), onward, release]]
 
+
+def _vacant(stage: Stage) -> EdgePort:
+    """A spare port of a switch that has no host."""
+    homes = {host.switch for host in stage.topology.hosts}
+    return next(spare for spare in stage.spares if spare.switch not in homes)
+
+
+def far_retired_group(stage: Stage) -> list[list[Line]]:
+    """The emptied group does no harm until a host moves behind it."""
+    spare = _vacant(stage)
+    link = dict(zip("ab", stage.path(spare.switch, stage.peers[-1].switch), strict=False))
+    arrival = stage.move(spare.switch, spare.port)
+    return [[{"do": "link-down", **link}], [{"do": "link-up", **link}], [arrival]]
+
+
+def far_spent_guards(stage: Stage) -> list[list[Line]]:
+    spare = _vacant(stage)
+    (reload,), *reboot = spent_guards(stage)
+    there = [[{**line, "switch": spare.switch}] for (line,) in reboot]
+    return [[stage.move(spare.switch, spare.port)], [reload], *there]
+
+
+# Longer causes, for traces in which their bursts lie far apart.
+FAR_CAUSES: dict[str, Callable[[Stage], list[list[Line]]]] = {
+    "retired-group": far_retired_group,
+    "spent-guards": far_spent_guards,
+}
 
 # Each gives the bursts of its cause. Noise may come between two bursts, never inside one.
 CAUSES: dict[str, Callable[[Stage], list[list[Line]]]] = {

@@ -6,6 +6,7 @@ import pytest
 
 from bench.corpus import BUGS, kestrel, make_case, without_bug
 from bench.corpus.cast import choose_cast
+from bench.corpus.far import PLOTS, CloseMotifs, choose_stage, spread
 from bench.corpus.noise import Noise
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
@@ -48,6 +49,24 @@ def test_noise_mends_each_failure_and_leaves_the_cause_alone(spec: str) -> None:
     moves = Counter(line.host for line in lines if line.do == "host-move")
     assert cast.host.name not in moves
     assert max(moves.values()) < BUGS["tenth-move"].minimum_inputs
+
+
+@pytest.mark.parametrize("bug", PLOTS)
+def test_close_noise_touches_a_far_causes_host_but_not_its_ports_or_link(bug: str) -> None:
+    topology, rng = load_topology("fat-tree:400"), random.Random(1)
+    stage = choose_stage(topology, choose_cast(topology, rng), rng)
+    noise = Noise(topology, stage.cast, rng, CloseMotifs(topology, stage, bug, rng))
+    lines = [line for _ in range(300) for line in noise.burst(is_heavy=True)]
+
+    moves = [line for line in lines if line.do == "host-move"]
+    assert any(line.host == stage.cast.host.name for line in moves) == (bug != "tenth-move")
+    assert not any(line.switch in (stage.vacant.switch, stage.lodger.switch) for line in moves)
+    links = {(line.a, line.b) for line in lines if line.do == "link-down"}
+    assert stage.link not in links
+    assert any(stage.vacant.switch in link for link in links)
+
+    first, *_, last = spread(len(PLOTS[bug](stage).parts), rng)
+    assert last - first > 0.2
 
 
 def test_one_bug_can_be_switched_off_while_the_others_stay_on() -> None:
