@@ -85,7 +85,8 @@ def failure(
     scenario = cuts(folder, count)
     options = ["-t", topology, "-s", scenario, "-o", trace]
     # A toy that counts its runs in a file outside them must not be run again to confirm it.
-    if any(str(folder) in each.read_text() for each in target.glob("controller.py")):
+    programs = (target if target.is_dir() else target.parent).glob("controller.py")
+    if any(str(folder) in each.read_text() for each in programs):
         options.append("--real-time")
     status, _, errors = winnow("record", target, *options, **env)
     assert status == 1, f"the toy controller should have failed: {errors}"

@@ -18,6 +18,7 @@ POLICY = replace(load_target(FAUCET / "policy.toml"), replicas=1)
 CAMPUS = load_topology("tree:3,tagged,routed")
 DENY = Line("apply", name="deny", host="h1", to="h3", arguments=(("service", "23"),))
 EARLY_ENTRY = "FLOW_MOD got METER_INVALID: an instruction names a missing meter"
+ALONE = 'invariant "one-root" judged nothing: no two replicas ever had a value to compare'
 
 
 def conversation(one: str, other: str) -> list[Line]:
@@ -41,7 +42,7 @@ def test_tagged_routed_and_denied_frames_fare_as_configured(tmp_path: Path) -> N
     summary = record(POLICY, CAMPUS, lines, tmp_path / "run.trace")
     assert (summary.violation, summary.unjudged) == (None, "")
     # While it starts, Faucet may send an entry before its meter. Open vSwitch refuses that too.
-    assert set(summary.warnings) <= {EARLY_ENTRY}
+    assert set(summary.warnings) - {EARLY_ENTRY} == {ALONE}
 
 
 def test_a_deny_that_is_never_loaded_is_a_violation(tmp_path: Path) -> None:

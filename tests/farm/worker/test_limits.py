@@ -142,7 +142,7 @@ def test_what_a_controller_takes_out_of_sight_counts_too(way: str, tmp_path: Pat
 def test_folders_nested_thousands_deep_are_cleared_away(place: str, tmp_path: Path) -> None:
     nesting = f"cd {place}; {NESTING}; {_GIVE_UP}"
     outcomes = _fuzz_each([nesting, _GIVE_UP], Sandbox("bubblewrap", (), tmp_path))
-    assert all(_blames_the_job(outcome, "it ran") for outcome in outcomes)
+    assert all(_blames_the_job(outcome, "it ran") for outcome in outcomes), outcomes
     assert not list((tmp_path / "scratch").iterdir())
 
 

@@ -168,7 +168,7 @@ static const struct timed_file {
     bool (*show)(struct opened *); /* false if it cannot make the stand-in */
 } timed_files[] = {
     {PROC_SUPER_MAGIC, "*/uptime", show_uptime},
-    {PROC_SUPER_MAGIC, "*/+([0-9])/stat", show_start},
+    {PROC_SUPER_MAGIC, "*[0-9]/stat", show_start},
     {PROC_SUPER_MAGIC, "*/stat", show_idle_time},
     {PROC_SUPER_MAGIC, "*/sched"},
     {PROC_SUPER_MAGIC, "*[!0-9]/schedstat"},
@@ -189,7 +189,7 @@ static const struct timed_file *look_up(const struct opened *file)
 {
     struct statfs system;
     for (size_t at = 0; at < COUNT_OF(timed_files); at++)
-        if (!fnmatch(timed_files[at].pattern, file->name, FNM_EXTMATCH) &&
+        if (!fnmatch(timed_files[at].pattern, file->name, 0) &&
             !statfs(file->link, &system) && system.f_type == timed_files[at].file_system)
             return &timed_files[at];
     return NULL;
