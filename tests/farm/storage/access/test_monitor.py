@@ -13,7 +13,7 @@ from winnow.farm.runtime.tasks import keep_running, stop
 from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
-from winnow.farm.storage.access.monitor import StoreMonitor, lack_of_room
+from winnow.farm.storage.access.monitor import FRESH_S, StoreMonitor, lack_of_room
 from winnow.farm.storage.blobs.folder import BLOBS_SHARE_OF_RESERVE
 
 
@@ -48,7 +48,10 @@ def test_voters_that_blobs_have_filled_go_on_once_three_added_stores_have_room()
 
 
 @pytest.mark.anyio
-async def test_a_new_client_calls_no_store_absent_that_has_yet_to_answer(tmp_path: Path) -> None:
+@pytest.mark.parametrize("paused_s", [0, FRESH_S], ids=["a new client", "one that was paused"])
+async def test_a_client_calls_no_store_absent_that_has_yet_to_answer(
+    tmp_path: Path, paused_s: float
+) -> None:
     access = new_farm().coordinator.access
 
     class Slow(Caller):
@@ -64,6 +67,9 @@ async def test_a_new_client_calls_no_store_absent_that_has_yet_to_answer(tmp_pat
         monitor = StoreMonitor(caller, tmp_path)
         ledger = ReplicatedLedger(caller, monitor)
         running = asyncio.create_task(keep_running(monitor.run(), ledger.run()))
+        while paused_s and not monitor.has_asked_all:
+            await asyncio.sleep(0.01)
+        time.sleep(paused_s)
         with pytest.raises(UnavailableError, match=r"waiting for store2, store3$"):
             await ledger.read("job")
         await stop(running)

@@ -51,7 +51,7 @@ class StoreMonitor:
         self.clock = FarmClock()
         self._caller = caller
         self._heard: dict[str, tuple[float, Report]] = {}
-        self._asked: set[str] = set()  # the stores that have answered, or failed to, at least once
+        self._asked_at_s: dict[str, float] = {}  # when each store last answered, or failed to
         self._path = folder / f"ledger-floor-{caller.access.farm_id}"
         self._floor = (0, 0)  # a decree and a version
         self.landmark: Landmark | None = None
@@ -72,8 +72,11 @@ class StoreMonitor:
 
     @property
     def has_asked_all(self) -> bool:
-        """Until then, a voter that it has not heard from may only be about to answer."""
-        return all(store.name in self._asked for store in self._caller.access.voters)
+        """Whether every voter has lately had its chance. At the start, and after a pause of this
+        process, one that it has not heard from may only be about to answer.
+        """
+        since_s, voters = time.monotonic() - FRESH_S, self._caller.access.voters
+        return all(self._asked_at_s.get(store.name, since_s) > since_s for store in voters)
 
     def floor(self) -> tuple[int, int]:
         """The furthest point of the replicated log that this coordinator has seen.
@@ -163,7 +166,8 @@ class StoreMonitor:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:
                     self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
-            self._asked.add(name)
+            if time.monotonic() - asked_s < FRESH_S:  # only a pause makes a call take longer
+                self._asked_at_s[name] = time.monotonic()
             is_voter = store in self._caller.access.voters
             await asyncio.sleep(ASK_EVERY_S if is_voter else ASK_OTHERS_EVERY_S)
 
