@@ -1,6 +1,7 @@
 """Options shared by all tests."""
 
 import fcntl
+import gc
 import signal
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -23,6 +24,20 @@ def pytest_configure(config: pytest.Config) -> None:
     # A shell starts background jobs with SIGINT ignored, and every child would inherit that.
     if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
         signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_collection_finish() -> None:
+    """A collection of garbage that went through all the tests would freeze the one that is running
+    for so long that a replay, or a client of the stores, would take it for a fault.
+    """
+    gc.collect()
+    gc.freeze()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def no_earlier_garbage() -> None:
+    """Nor must a test be frozen while the garbage of a simulation before it is collected."""
+    gc.collect()
 
 
 @pytest.hookimpl(wrapper=True)
