@@ -15,6 +15,12 @@ import os, selectors, socket, struct, sys, time
 def message(kind, body=b""):
     return struct.pack("!BBHI", 4, kind, 8 + len(body), 1) + body
 
+def receive(connection, count):
+    try:
+        return connection.recv(count, socket.MSG_WAITALL)
+    except ConnectionResetError:
+        return b""
+
 def on_connect(connection):
     pass
 
@@ -32,12 +38,12 @@ while True:
             on_connect(connection)
             selector.register(connection, selectors.EVENT_READ)
             continue
-        head = key.fileobj.recv(8, socket.MSG_WAITALL)
+        head = receive(key.fileobj, 8)
         if len(head) < 8:
             selector.unregister(key.fileobj)
             continue
         _, kind, length, _ = struct.unpack("!BBHI", head)
-        body = key.fileobj.recv(length - 8, socket.MSG_WAITALL) if length > 8 else b""
+        body = receive(key.fileobj, length - 8) if length > 8 else b""
         if kind == 6:
             names[key.fileobj] = struct.unpack_from("!Q", body)[0]
         if kind == 12:

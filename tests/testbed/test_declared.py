@@ -193,7 +193,8 @@ def busy(core: int, loops: int) -> Iterator[None]:
     "work",
     [
         "{python} -S -c 'import time\nwhile time.process_time() < 0.2: pass'",
-        "sh -c 'for each in $(seq 100); do /bin/true; done'",
+        # The work is counted in CPU time, which a slow machine cannot stretch past `grace`.
+        "{python} -S -c 'import os\nwhile sum(os.times()[:4]) < 0.2: os.system(\"/bin/true\")'",
     ],
     ids=["one process", "many short ones"],
 )

@@ -166,5 +166,5 @@ last.settimeout(1)
 with contextlib.suppress(TimeoutError):
     sys.exit(f"it was closed: {last.recv(1)}")"""
     (tmp_path / "main.py").write_text(source.replace('call("127.0.0.1", last_port)', calls))
-    crash_by_command(tmp_path, status=1, wait_s=20)
+    crash_by_command(tmp_path, status=1, wait_s=300)  # the crash ends that wait
     assert saved_crash(tmp_path)

@@ -31,13 +31,6 @@ def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     code = """
-    def bear_resets(self, *given, recv=socket.socket.recv):
-        try:
-            return recv(self, *given)
-        except OSError:
-            return b""
-    socket.socket.recv = bear_resets
-
     def react(switch):
         if not os.path.exists("spun"):
             open("spun", "w").close()
