@@ -40,6 +40,7 @@ class Sample(Struct, frozen=True, array_like=True):
     disk_wait_s: float
     stolen_s: float
     idle_s: float
+    kernel_s: float  # the part of `computing_s` that the kernel took
     disk_busy_s: float  # of the busiest disk
     written_bytes: int
     sent_bytes: int  # on the busiest interface
@@ -95,6 +96,7 @@ def sample(tunnel: str | None = None) -> Sample:
         disk_wait_s,
         stolen_s,
         idle_s,
+        kernel_s=round(system * _TICK_S, 2),
         disk_busy_s=max((int(row[12]) for row in disks), default=0) / 1000,
         written_bytes=sum(int(row[9]) for row in disks) * 512,
         sent_bytes=max((int(row[9]) for row in links), default=0),

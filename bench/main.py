@@ -31,21 +31,23 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from bench.corpus import BUGS, SIZES, Case, make_case
+from bench.corpus import BUGS, SIZES, Case, blind, kestrel, make_case
 from bench.corpus.far import PLOTS
 from bench.disguise import disguised
 from bench.farm.rig import Rig, farm_or_local, machine
 from bench.found.records import Fuzzed, Searched, failures_in, save
 from bench.found.subjects import UNKNOWN
 from bench.meanwhile import Request, busy, worker_seconds
-from bench.morning.fuzzed import culprit
+from bench.morning.fuzzed import TRIES, culprit
 from bench.second_controller.causes import CAUSES as HERONS_BUGS
 from bench.second_controller.causes import FAR_CAUSES
-from bench.second_controller.full_size import make_heron_case
+from bench.second_controller.full_size import make_heron_case, without_bugs
 from winnow.farm.client import Client, FarmError
 from winnow.farm.model.jobs import Job
 from winnow.farm.records.history import JobHistory
 from winnow.minimize.certificate import CertificateError, verify
+from winnow.replay.driver import Replayer
+from winnow.trace.file import parse_trace
 
 POLL_S = 0.5
 MOST = 0.9  # of the jobs. What comes after them is the long tail
@@ -102,16 +104,20 @@ class Measurement(Struct):
     requests: list[Request] = []  # of the other clients
 
 
-def choose_mix(count: int, seed: int) -> list[tuple[str, bool]]:
+def choose_mix(count: int, seed: int, has_blind: bool = False) -> list[tuple[str, bool]]:
     """Each trace's bug, and whether its causes lie far apart, as those of two in five do.
 
     The far ones are Kestrel's and Heron's, and the others are Kestrel's. The bugs take turns.
+    The blind bug takes the place of every third.
     """
     chance = random.Random(seed)
     near, far = (
         cycle(chance.sample(names, len(names))) for names in ([*BUGS], [*PLOTS, *FAR_CAUSES])
     )
-    return [(next(far), True) if at % 5 in (1, 3) else (next(near), False) for at in range(count)]
+    mix = [(next(far), True) if at % 5 in (1, 3) else (next(near), False) for at in range(count)]
+    return [
+        (blind.NAME, True) if has_blind and at % 3 == 0 else each for at, each in enumerate(mix)
+    ]
 
 
 def choose_found(folder: Path, count: int) -> list[Found]:
@@ -209,9 +215,21 @@ def compare(result: bytes, case: Case | Found) -> str:
         return "same bug" if case.bug in (*noted, UNKNOWN) else f"wrong: {'+'.join(noted)}"
     if not kept.issuperset(case.cause):
         # Noise that is put in with no pauses may set the same bug off.
-        is_alone = case.bug in HERONS_BUGS or case.is_far  # no other bug is on, and notes may lack
-        return "same bug" if is_alone or culprit(result) == case.bug else "wrong"
+        if case.is_far or case.bug in HERONS_BUGS:  # only that bug is on, and it may leave no note
+            return "same bug" if _needs_the_bug(result, case) else "wrong"
+        return "same bug" if culprit(result) == case.bug else "wrong"
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
+
+
+def _needs_the_bug(result: bytes, case: Case) -> bool:
+    """Whether the result comes back, and twice does not on the correct build."""
+    trace = parse_trace(result)
+    correct = without_bugs(trace.header.target) if case.bug in HERONS_BUGS else kestrel()
+    outcomes = (Replayer(trace).attempt().outcome for _ in range(TRIES))
+    controls = (Replayer(trace, correct).attempt() for _ in range(2))
+    return "reproduced" in outcomes and all(
+        each.outcome == "missed" and not each.violation for each in controls
+    )
 
 
 def keep_for_audit(client: Client, found: Found, row: Row, label: str) -> None:
@@ -251,7 +269,7 @@ def report(measurement: Measurement) -> bool:
         f"{len(rows)} traces of {len({row.bug for row in rows})} bugs on {workers} workers "
         f"(this machine: {machine()})\n"
         f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs, "
-        f"{others} of the same bug by the controller's notes\n"
+        f"{others} of the same bug by other inputs\n"
         f"{_outside_replays(measurement.worker_s)}\n"
         f"core-seconds {sum(row.worker_s for row in rows):.0f} held by workers, "
         f"{sum(row.cpu_s for row in rows):.0f} of CPU in replays\n"
@@ -287,6 +305,9 @@ def _parse() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
     parser.add_argument("--corpus", type=Path, default=Path("out/corpus"), help="keeps the traces")
     parser.add_argument("--recorders", type=int, default=4, help="traces to record at once")
+    parser.add_argument(
+        "--blind", action="store_true", help="a third have a cause that no guess finds"
+    )
     parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
     parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")
     parser.add_argument("--ingest", type=float, default=0, help="GB a minute to save meanwhile")
@@ -303,7 +324,7 @@ def _parse() -> argparse.Namespace:
 
 
 def _scripted(arguments: argparse.Namespace) -> list[Case]:
-    bugs = choose_mix(arguments.traces, arguments.seed)
+    bugs = choose_mix(arguments.traces, arguments.seed, arguments.blind)
     seeds = range(arguments.seed, arguments.seed + len(bugs))
     print(f"recording {len(bugs)} traces from seed {arguments.seed}", file=sys.stderr)
     with ProcessPoolExecutor(arguments.recorders) as pool:

@@ -159,10 +159,22 @@ def uses(run: Measurement, farm: Farm, most_s: float) -> str:
         spans = [(each[0], each[-1], each[-1].unix_s - each[0].unix_s) for each in windows]
         disk = fmean((last.disk_busy_s - first.disk_busy_s) / s for first, last, s in spans)
         sent = fmean((last.sent_bytes - first.sent_bytes) / s for first, last, s in spans)
+        kernel = fmean(
+            (last.kernel_s - first.kernel_s) / (last.computing_s - first.computing_s or 1)
+            for first, last, _ in spans
+        )
         means = [f"{fmean(each[name] for each in shares):.0%}" for name in shares[0]]
         busiest = 1 - min(each["Waiting"] for each in shares)
         rows.append(
-            [kind, len(windows), *means, f"{busiest:.0%}", f"{disk:.0%}", f"{sent / 1e6:.1f}"]
+            [
+                kind,
+                len(windows),
+                *means,
+                f"{kernel:.0%}",
+                f"{busiest:.0%}",
+                f"{disk:.0%}",
+                f"{sent / 1e6:.1f}",
+            ]
         )
         for window in windows:
             for name in window[0].processes.keys() & window[-1].processes.keys() - {TUNNEL}:
@@ -174,7 +186,7 @@ def uses(run: Measurement, farm: Farm, most_s: float) -> str:
                 if fmean(loads) >= 0.01:
                     programs[kind.partition(",")[0], name.rpartition(" ")[0]].append(loads)
     head = "", "Machines", "Computing", "Sending", "On disk", "Stolen", "Waiting"
-    more = "Busiest machine", "Disk busy", "MB/s sent"
+    more = "Kernel's part of computing", "Busiest machine", "Disk busy", "MB/s sent"
     own = (
         [
             kind,
@@ -240,7 +252,7 @@ def last_ones(run: Measurement, farm: Farm) -> str:
         tasks = tasks_of(row, run.began_unix_s)
         parts, chain = chain_of(tasks, row.wait_s or max((t.ended_s for t in tasks), default=0))
         replays = [task.attempt for task in chain if task.attempt]
-        loops = [loops_s.get(str(each.worker).rpartition("-")[0], usual_s) for each in replays]
+        loops = [loops_s.get(str(each.machine).rpartition("-")[0], usual_s) for each in replays]
         slowness = fmean(loops, [each.seconds for each in replays]) / usual_s if replays else 1
         spoilt = sum(each.outcome == "inconclusive" for each in _attempts(row))
         rows.append(

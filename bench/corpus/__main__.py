@@ -8,13 +8,15 @@ import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from bench.corpus import BUGS, SIZES, CorpusError, make_case
+from bench.corpus import BUGS, SIZES, CorpusError, blind, make_case
 from bench.corpus.far import PLOTS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bug", choices=BUGS, nargs="+", help="default: each")
+    parser.add_argument(
+        "--bug", choices=[*BUGS, blind.NAME], nargs="+", help="default: each of ten"
+    )
     parser.add_argument("--seed", type=int, nargs="+", default=[1])
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--all-bugs", action="store_true", help="record with all ten switched on")

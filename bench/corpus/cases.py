@@ -9,19 +9,22 @@ from typing import NamedTuple
 
 import msgspec
 
+from bench.corpus import blind
 from bench.corpus.cast import choose_cast
 from bench.corpus.catalogue import BUGS, Cause, PlantedBug
-from bench.corpus.far import PLOTS, CloseMotifs, choose_stage, spread
+from bench.corpus.far import PLOTS, CloseMotifs, blind_plot, choose_stage, spread
 from bench.corpus.kestrel import Note, kestrel, noting, read_notes
 from bench.corpus.noise import Noise
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
 
 _MOST_TRIES = 8
+_BLIND_BUG = PlantedBug(blind.NAME, "blackhole", blind.ROOM + 1, lambda _: Cause("", []))
 
 
 class Size(NamedTuple):
@@ -94,6 +97,9 @@ class Script:
                 yield SETTLE
         yield Line("settle", wait_s=max(0.0, self._symptom_due_s - time.monotonic()))
 
+    def target(self, all_bugs: bool) -> Target:
+        return kestrel(BUGS if all_bugs else [self._bug.name])
+
     def flaw_in(self, notes: list[Note]) -> str | None:
         for note in notes:
             if (note.bug, note.subject, note.what) != (self._bug.name, self.cause.subject, "fired"):
@@ -137,14 +143,19 @@ class FarScript(Script):
         super().__init__(bug, topology, size, seed)
         rng = self._rng
         stage = choose_stage(topology, choose_cast(topology, rng), rng)
-        self._plot = plot = PLOTS[bug.name](stage)
+        plot = blind_plot(stage, topology, rng) if bug is _BLIND_BUG else PLOTS[bug.name](stage)
+        self._plot = plot
         self._parts_at = list(spread(len(plot.parts), rng))
         self._motifs = CloseMotifs(topology, stage, bug.name, rng)
         self._noise = Noise(topology, stage.cast, rng, self._motifs)
+        self._noise.spare(plot.kept)
         if plot.calm_from is not None:
             self._failovers_at = [at * self._parts_at[plot.calm_from] for at in self._failovers_at]
         self.cause = Cause("", [])
         self.cause_inputs = sum(len(burst) for part in plot.parts for burst in part)
+
+    def target(self, all_bugs: bool) -> Target:
+        return self._plot.patch(kestrel()) if self._plot.patch else super().target(all_bugs)
 
     def flaw_in(self, notes: list[Note]) -> str | None:
         """Harm that lies hidden is not noted, but the noise must have done none of its own."""
@@ -162,20 +173,22 @@ class FarScript(Script):
             for burst in part:
                 self._motifs.follow(burst)
                 yield self._noise.around(burst)
+            yield list(self._plot.mends[index : index + 1])
 
 
 def make_case(
     bug: str, seed: int, size: str, folder: Path, all_bugs: bool = False, is_far: bool = False
 ) -> Case:
     """Finds the case in the folder, or records it there. Raises CorpusError if no try is good."""
-    if is_far and (all_bugs or size == "small" or bug not in PLOTS):
+    planted, is_far = (_BLIND_BUG, True) if bug == blind.NAME else (BUGS[bug], is_far)
+    if is_far and (all_bugs or size == "small" or bug not in (*PLOTS, blind.NAME)):
         raise CorpusError(f"a far case is medium or full, and has one bug on: {', '.join(PLOTS)}")
     name = f"{bug}-{size}-{seed}{'-all' * all_bugs}{'-far' * is_far}"
     description, trace = folder / f"{name}.json", folder / f"{name}.winnow"
     if not description.exists():
         folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=folder) as scratch:
-            case = _record_case(BUGS[bug], seed, size, all_bugs, is_far, Path(scratch))
+            case = _record_case(planted, seed, size, all_bugs, is_far, Path(scratch))
             draft = Path(scratch) / "case.json"
             draft.write_bytes(msgspec.json.encode(case, enc_hook=lambda _: trace.name))
             case.path.replace(trace)
@@ -191,12 +204,12 @@ def _record_case(
     topologies = SIZES[size].topologies
     spec = topologies[seed % len(topologies)]
     topology = load_topology(spec)
-    target = kestrel(BUGS if all_bugs else [bug.name])
     rejected: list[str] = []
     kind = FarScript if is_far else Script
     for attempt in range(_MOST_TRIES):
         trace, notes = scratch / f"{attempt}.winnow", scratch / f"{attempt}.notes"
         script = kind(bug, topology, SIZES[size], f"{bug.name} {seed} {attempt}")
+        target = script.target(all_bugs)
         summary = record(target, topology, script.lines, trace, noting(notes), seed=seed)
         if flaw := _flaw(bug, SIZES[size], script, summary, read_notes(notes)):
             rejected.append(flaw)

@@ -8,15 +8,18 @@ links of that switch. They were written without sight of the search, and need 10
 import itertools
 import random
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from bench.corpus import blind
 from bench.corpus.cast import Cast, neighbours_of
 from bench.corpus.catalogue import move, update_of
 from bench.corpus.claims import Claim, Claims
 from bench.corpus.motifs import Motifs
 from winnow.trace.scenarios.lines import Action, Line, Selector
+from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import EdgePort, Host, Topology
 
 Burst = list[Line]
@@ -43,6 +46,9 @@ class Plot(NamedTuple):
     spared: Claim
     # A new leader would mend the harm, so no failover comes after the part with this index.
     calm_from: int | None = None
+    kept: Claim = Claim()  # what the noise leaves alone throughout
+    mends: tuple[Line, ...] = ()  # each follows a part, and does not belong to the cause
+    patch: Callable[[Target], Target] | None = None  # puts a bug into the correct build
 
     def labelled(self) -> list[list[Burst]]:
         ids = (f"cause-{number}" for number in itertools.count(1))
@@ -94,6 +100,27 @@ PLOTS: dict[str, Callable[[Stage], Plot]] = {
     "assumed-master": _assumed_master,
     "tenth-move": _tenth_move,
 }
+
+
+def blind_plot(stage: Stage, topology: Topology, rng: random.Random) -> Plot:
+    """Of the bug in blind.py. The last link to fail is an uplink of the lodger, who stays put."""
+    home = stage.lodger.switch
+    while True:
+        salt = rng.getrandbits(32)
+        buckets = blind.crowded_buckets(topology, salt)
+        ours = [links for links in buckets if sum(home in link for link in links) == 1]
+        if ours:
+            break
+    *others, last = sorted(ours[0], key=lambda link: home in link)
+    links = [*rng.sample(others, blind.ROOM), last]
+    kept = {*ours[0], *(link for bucket in buckets for link in bucket[blind.ROOM :])} - {stage.link}
+    return Plot(
+        [[[Line("link-down", a=a, b=b)]] for a, b in links],
+        Claim(),
+        kept=Claim(tuple(kept), tuple(end for link in (*kept, stage.link) for end in link)),
+        mends=tuple(Line("link-up", a=a, b=b) for a, b in links[:-1]),
+        patch=partial(blind.with_the_bug, topology=topology, salt=salt),
+    )
 
 
 def choose_stage(topology: Topology, cast: Cast, rng: random.Random) -> Stage:

@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from bench import corpus
 from bench.corpus.far import spread
@@ -24,6 +25,7 @@ from winnow.trace.events import Input
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios import lines as scenario_lines
 from winnow.trace.scenarios.scenario import parse_line
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -45,6 +47,10 @@ def make_heron_case(
     return msgspec.json.decode(
         description.read_bytes(), type=corpus.Case, dec_hook=lambda _, name: folder / name
     )
+
+
+def without_bugs(heron: Target) -> Target:
+    return replace(heron, command=tuple(word for word in heron.command if "--bug=" not in word))
 
 
 def _record(bug: str, seed: int, size: str, trace: Path, is_far: bool) -> corpus.Case:
