@@ -28,7 +28,7 @@ def pytest_configure(config: pytest.Config) -> None:
 
 def pytest_collection_finish() -> None:
     """A collection of garbage that went through all the tests would freeze the one that is running
-    for so long that a replay, or a client of the stores, would take it for a fault.
+    for so long that a client of the stores, for one, would take it for a fault.
     """
     gc.collect()
     gc.freeze()
