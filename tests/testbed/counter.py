@@ -57,7 +57,8 @@ def count_to(address: tuple[str, int]) -> None:
                 if "ONCE" in os.environ:
                     break
                 time.sleep(0.02)
-        time.sleep(0.02)
+        # A connection and a thread for each number would otherwise leave a slow machine no rest.
+        time.sleep(0.08 if "ONCE" in os.environ else 0.02)
 
 
 def main() -> None:
