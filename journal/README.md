@@ -38,6 +38,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The rounds of a search](rounds-of-a-search.md)
 - [The search as one loop](one-loop.md)
 - [Cutting when the guesses are wrong](cutting-when-the-guesses-are-wrong.md)
+- [A backward slice](a-backward-slice.md)
 - [The tail of the search](the-tail-of-the-search.md)
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
 - [One explanation for all replays](one-explanation-for-all-replays.md)

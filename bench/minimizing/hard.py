@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from bench.alternatives.no_guesses import without_guesses
 from bench.corpus.cast import choose_cast
 from bench.corpus.noise import Noise
+from bench.minimizing.tied import TIED, Route
 from tests.minimize.planted import Bug, Run
 from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import OutlinedInput, read_steps
@@ -35,7 +36,7 @@ from winnow.trace.scenarios.kinds import FAILURE_OF
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
-from winnow.trace.violation import Violation, Witness
+from winnow.trace.violation import Hop, Violation, Witness
 
 TOPOLOGY = load_topology("fat-tree:400")
 INPUTS, GRACE_S = 2000, 2.0
@@ -116,12 +117,17 @@ def seconds_of(line: Line) -> float:
 
 
 @cache
-def noise(seed: int) -> Inputs:
+def noise(seed: int, planted: tuple[tuple[Line, ...], ...] = ()) -> Inputs:
+    """The planted bursts are spread evenly, with the last at the end. Their lines get ids."""
     rng = random.Random(seed)
     source, records, count = Noise(TOPOLOGY, choose_cast(TOPOLOGY, rng), rng), list[Record](), 0
-    time_us = 0
-    while count < INPUTS:
-        for line in source.burst(is_heavy=rng.random() < 0.6):
+    time_us, done = 0, 0
+    while count < INPUTS or done < len(planted):
+        if done < len(planted) and count >= INPUTS * (done + 0.2) / (len(planted) - 0.8):
+            burst, done = [replace(line, id="cause") for line in planted[done]], done + 1
+        else:
+            burst = source.burst(is_heavy=rng.random() < 0.6)
+        for line in burst:
             records.append(Input(time_us, count, line, changed=True, master=0))
             count, time_us = count + 1, time_us + round(1e6 * seconds_of(line))
         time_us += round(1e6 * BURST_S)
@@ -138,11 +144,12 @@ class HardBug(Bug):
     steps: Inputs
     cause: Cause
     has_guesses: bool
+    witness: Witness | None = None  # if it says more than the place of the last input
 
     @property
     def violation(self) -> Violation:
         place = next(each for each in self.steps[-1].touched if not each.startswith("host"))
-        witness = Witness("dead-link", place, "", hosts=("h1", "h5"))
+        witness = self.witness or Witness("dead-link", place, "", hosts=("h1", "h5"))
         return Violation("blackhole", (witness,), after_input=self.inputs - 1)
 
     def outline(self) -> Outline:
@@ -180,6 +187,7 @@ class HardBug(Bug):
 class Outcome(NamedTuple):
     inputs_s: float  # until a replay with no needless input had hit
     wait_s: float
+    work_s: float  # of all slots, with the replays that were stopped
     replays: int
     planning_s: float
     longest_plan_s: float
@@ -187,9 +195,22 @@ class Outcome(NamedTuple):
 
 
 def hard_bug(case: str, seed: int, has_guesses: bool = True) -> HardBug:
+    if case in TIED:
+        return _tied_bug(case, seed, has_guesses)
     steps = noise(seed)
     cause = CASES[case](steps, random.Random(f"{case} {seed}"))
     return HardBug(len(steps), (), steps=steps, cause=cause, has_guesses=has_guesses)
+
+
+def _tied_bug(case: str, seed: int, has_guesses: bool) -> HardBug:
+    route = Route(TOPOLOGY, random.Random(f"{case} {seed}"))
+    steps = noise(seed, (*map(tuple, TIED[case](route)), (route.failure,)))
+    cause = Cause([each.number for each in steps if each.line.id])
+    hosts, path = (route.sender.name, route.addressee.name), (Hop(it, 0) for it in route.path[:-1])
+    witness = Witness("dead-link", steps[-1].touched[0], "", hosts, tuple(path))
+    return HardBug(
+        len(steps), (), steps=steps, cause=cause, has_guesses=has_guesses, witness=witness
+    )
 
 
 def search_for(case: str, has_guesses: bool, slots: int, seed: int) -> Outcome:
@@ -215,7 +236,8 @@ def search_for(case: str, has_guesses: bool, slots: int, seed: int) -> Outcome:
     run.until(has_the_inputs)
     inputs_s, ledger = run.now_s, run.until().ledger
     is_exact = ledger.best is not None and len(ledger.best.subsequence.inputs) == fewest
-    return Outcome(inputs_s, run.now_s, ledger.replays, sum(plans_s), max(plans_s), is_exact)
+    counts = ledger.replays, sum(plans_s), max(plans_s)
+    return Outcome(inputs_s, run.now_s, run.work_s, *counts, is_exact)
 
 
 def main() -> None:
@@ -223,20 +245,21 @@ def main() -> None:
     parser.add_argument("--slots", type=int, default=15)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=20)
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--cases", nargs="+", choices=[*CASES, *TIED], default=[*CASES, *TIED])
     parser.add_argument("--guesses", nargs="+", choices=("on", "off"), default=["on", "off"])
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.runs)
-    print("case     guesses  inputs at  done: median  90%  worst  replays  plan ms (worst)  exact")
+    print("case     guesses  inputs at  done: median  90%  worst  work  replays  ms (worst)  exact")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for case in options.cases:
             for guesses in options.guesses:
                 found = pool.map(partial(search_for, case, guesses == "on", options.slots), seeds)
-                inputs_s, waits_s, replays, planning_s, longest_s, exact = zip(*found, strict=True)
+                inputs_s, waits_s, work_s, replays, *planning, exact = zip(*found, strict=True)
+                planning_s, longest_s = planning
                 slow_s = quantiles(waits_s, n=10, method="inclusive")[-1]
                 print(
                     f"{case:<13}{guesses:<4}{mean(inputs_s):>10.0f}{median(waits_s):>14.0f}"
-                    f"{slow_s:>5.0f}{max(waits_s):>7.0f}{mean(replays):>9.0f}"
+                    f"{slow_s:>5.0f}{max(waits_s):>7.0f}{mean(work_s):>6.0f}{mean(replays):>9.0f}"
                     f"{1000 * sum(planning_s) / sum(replays):>9.1f} ({1000 * max(longest_s):>5.0f})"
                     f"{sum(exact):>7}",
                     flush=True,

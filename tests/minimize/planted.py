@@ -201,6 +201,7 @@ class Run:
     restart_chance: float = 0.0  # after each entry
     log: list[Entry] = field(default_factory=list)
     now_s: float = 0.0
+    work_s: float = 0.0  # of all slots together
 
     def __post_init__(self) -> None:
         self.search = Search(self.bug.outline(), self.limits)
@@ -247,5 +248,6 @@ class Run:
         while True:
             due_s, number, attempt = heapq.heappop(self._answers)
             if number in self.search.ledger.running:
+                self.work_s += (due_s - self.now_s) * len(self.search.ledger.running)
                 self.now_s = due_s
                 return Ended(number, attempt)

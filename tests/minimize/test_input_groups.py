@@ -5,7 +5,7 @@ from tests.report.examples import trace_of
 from winnow.minimize.clues.history import read_steps
 from winnow.minimize.cutting.input_groups import TIME, InputGroups
 from winnow.minimize.outline import Outline
-from winnow.minimize.passes.guessing import latest_changes, tails
+from winnow.minimize.passes.guessing import latest_changes
 from winnow.minimize.search import Search
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
@@ -48,12 +48,3 @@ def test_the_targets_own_input_acts_on_the_argument_that_most_inputs_take() -> N
     records = [Input(number, number, line, None, True) for number, line in enumerate(lines)]
     steps = read_steps(replace(trace_of(), records=records))
     assert [each.touched for each in steps] == [("net 1",), ("net 2",)]
-
-
-def test_a_tail_keeps_the_earlier_faults_that_are_still_in_force() -> None:
-    down, up = Line("link-down", a=1, b=2), Line("link-up", a=1, b=2)
-    outline = Bug(200, (), lines={0: down, 1: up, 2: down, 8: down}).outline()
-    inputs = [*outline.inputs]
-    inputs[9], inputs[150] = replace(inputs[9], failure=None), replace(inputs[150], failure=8)
-    groups = groups_of(replace(outline, inputs=tuple(inputs)), tuple(range(200)))
-    assert [*tails(groups)] == [[2, 8, *range(136, 200)]]

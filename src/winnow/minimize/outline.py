@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
-from winnow.minimize.clues.history import OutlinedInput, read_steps
+from winnow.minimize.clues.history import OutlinedInput, bursts_that_wrote, read_steps
 from winnow.minimize.entries import Original
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.rewrites.rewrite import Rewrite
@@ -47,7 +47,8 @@ def outline_of(trace: Trace) -> Outline:
     if violation is None:
         raise BadInputError("the trace has no violation, so there is nothing to minimize")
     steps = read_steps(trace)
-    suspicions = guess_suspicion(steps, violation, header.topology)
+    writing = bursts_that_wrote(trace, violation.witnesses[0], steps)
+    suspicions = guess_suspicion(steps, violation, header.topology, writing)
     inputs = tuple(replace(it, suspicion=each) for it, each in zip(steps, suspicions, strict=True))
     switches = len(header.topology.switches)
     diagnosis = diagnose(replace(trace, summary=with_crash_read_anew(summary, rewords=True)))

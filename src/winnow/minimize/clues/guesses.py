@@ -1,47 +1,71 @@
 """Guesses at which inputs a bug needs. They decide what is tried first, and nothing else.
 
-An input is suspect if it is recent, if its fault is still in force at the end, or if it touched a
-suspect thing. Things (links, switches, ports, hosts) are suspect if the evidence for the violation
-names them, or if a suspect input touched them.
+This is a *backward slice*. The violation makes some things suspect: its place, its hosts, the
+switches on its frame's path, and the bursts that last wrote the entries there. The trace is then
+read from its end. An input that touched a suspect thing is suspect, and passes a share of that on
+to all else that it touched, for the inputs before it:
+
+    input                      is suspect through   and passes it on to
+    link 7-9 goes down         the violation        switches 7 and 9, its burst, its kind
+    h3 moves to port 7:2       switch 7             h3, both of its ports, the switch that it left
+    switch 4 reboots           switch 4, h3's last  its burst, its kind
+
+An input is also suspect by itself if it is recent, is of a rare kind, or is a fault still in force.
 """
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from winnow.minimize.clues.history import OutlinedInput
-from winnow.trace.scenarios.kinds import RECOVERY_OF
+from winnow.trace.scenarios.kinds import RECOVERY_OF, REPLICAS
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, Witness
 
 _MOST = 0.6
 _EXPECTED_CAUSE_INPUTS = 4.0
-# How much of a thing's suspicion falls on inputs that only came near it.
-_NEARBY_SHARE = 0.25
+# How much of a thing's suspicion falls on inputs that only came near it. Then how much passes
+# between inputs of one burst, and between inputs of one kind.
+_NEARBY_SHARE, _BURST_SHARE, _KIND_SHARE = 0.25, 0.35, 0.1
 # How much of an input's suspicion falls on the things that it touched.
 _PASSED_ON = 0.6
-# Of a busy thing's inputs, about so many of the latest are suspect.
+# A thing's suspicion counts half for an input if so many later ones have touched it too.
 _LATEST_INPUTS = 6
 
 
 def guess_suspicion(
-    steps: list[OutlinedInput], violation: Violation, topology: Topology
+    steps: list[OutlinedInput],
+    violation: Violation,
+    topology: Topology,
+    writing_bursts: Iterable[int] = (),
 ) -> list[float]:
-    """Estimates, for each input of a failing trace, the chance that the bug needs it."""
+    """Estimates, for each input of a failing trace, the chance that the bug needs it.
+
+    `writing_bursts` are those that last wrote the entries which the violation's frame has met.
+    """
     if not steps:
         return []
-    named: dict[str, float] = {}
+    suspects: defaultdict[str, float] = defaultdict(float)
     for thing, suspicion in _things_named(violation.witnesses[0], topology):
-        named[thing] = max(named.get(thing, 0.0), suspicion)
-    by_time = _by_time_and_kind(steps)
-    first_hand = list(map(_either, by_time, _by_things(steps, named)))
-    touched = dict(named)
-    for step, suspicion in zip(steps, first_hand, strict=True):
-        for things, share in ((step.touched, 1.0), (step.nearby, _NEARBY_SHARE)):
-            for thing in things:
-                passed_on = _PASSED_ON * share * suspicion * step.had_effect
-                touched[thing] = max(touched.get(thing, 0.0), passed_on)
-    return _calibrated(list(map(_either, by_time, _by_things(steps, touched))))
+        suspects[thing] = max(suspects[thing], suspicion)
+    suspects.update((f"burst {burst}", 0.2) for burst in writing_bursts)
+    return _calibrated(_sweep(steps, suspects))
+
+
+def _sweep(steps: list[OutlinedInput], suspects: defaultdict[str, float]) -> list[float]:
+    """Reads the inputs from the last to the first, and adds to the suspect things as it goes."""
+    later_inputs: Counter[tuple[str, float]] = Counter()
+    suspicions = []
+    for step, by_itself in zip(reversed(steps), reversed(_by_time_and_kind(steps)), strict=True):
+        ties, by_things = [*_ties_of(step)], 0.0
+        for thing, share in ties:
+            age = later_inputs[thing, share] / _LATEST_INPUTS
+            by_things = max(by_things, share * suspects[thing] / (1 + age))
+        suspicions.append(by_itself + by_things - by_itself * by_things)
+        for thing, share in ties if step.had_effect else ():
+            suspects[thing] = max(suspects[thing], _PASSED_ON * share * suspicions[-1])
+            later_inputs[thing, share] += 1
+    return suspicions[::-1]
 
 
 def switches_of_place(place: str) -> list[int]:
@@ -50,10 +74,20 @@ def switches_of_place(place: str) -> list[int]:
     return [int(number) for number in re.findall(r"(?<![:\d])\d+", place)]
 
 
+def _ties_of(step: OutlinedInput) -> Iterator[tuple[str, float]]:
+    """Yields the things that tie an input to others, each with its share of suspicion."""
+    yield from ((thing, 1.0) for thing in step.touched)
+    yield from ((thing, _NEARBY_SHARE) for thing in step.nearby)
+    yield f"burst {step.burst}", _BURST_SHARE
+    yield f"kind {step.kind}", _KIND_SHARE
+
+
 def _things_named(witness: Witness, topology: Topology) -> Iterator[tuple[str, float]]:
     yield witness.place, 0.6
     switches = switches_of_place(witness.place)
     yield from ((f"switch {switch}", 0.3) for switch in switches)
+    yield from ((f"switch {hop.switch}", 0.2) for hop in witness.path)
+    yield REPLICAS, 0.1  # all of the faulty state has been in their hands
     # Most faults are in the routes to a host, and the sender is just one of many.
     for position, host in enumerate(witness.hosts):
         yield f"host {host}", 0.4 if position else 0.15
@@ -68,7 +102,7 @@ def _things_named(witness: Witness, topology: Topology) -> Iterator[tuple[str, f
 
 def _by_time_and_kind(steps: list[OutlinedInput]) -> list[float]:
     last = steps[-1]
-    commonness = Counter(step.line.do for step in steps)
+    commonness = Counter(step.kind for step in steps)
     undone = {step.failure for step in steps}
     # Each clue is expected to explain so many inputs, and shares that out by these weights.
     clues = [
@@ -76,7 +110,7 @@ def _by_time_and_kind(steps: list[OutlinedInput]) -> list[float]:
         (0.8, [1 / (1 + last.burst - step.burst) ** 1.5 for step in steps]),
         (0.5, [float(_is_lasting(step) and step.number not in undone) for step in steps]),
         (0.1, [float(step.burst == 0) for step in steps]),
-        (0.3, [1 / commonness[step.line.do] for step in steps]),
+        (0.3, [1 / commonness[step.kind] for step in steps]),
     ]
     suspicions = [0.0] * len(steps)
     for expected_inputs, weights in clues:
@@ -90,20 +124,6 @@ def _is_lasting(step: OutlinedInput) -> bool:
     return step.had_effect and step.line.do in RECOVERY_OF and step.line.do != "hold"
 
 
-def _by_things(steps: list[OutlinedInput], suspects: dict[str, float]) -> list[float]:
-    later_inputs: defaultdict[tuple[str, float], int] = defaultdict(int)
-    suspicions = []
-    for step in reversed(steps):
-        most = 0.0
-        for things, share in ((step.touched, 1.0), (step.nearby, _NEARBY_SHARE)):
-            for thing in things:
-                age = later_inputs[thing, share] / _LATEST_INPUTS
-                most = max(most, share * suspects.get(thing, 0.0) / (1 + age**2))
-                later_inputs[thing, share] += 1
-        suspicions.append(most)
-    return suspicions[::-1]
-
-
 def _calibrated(suspicions: list[float]) -> list[float]:
     """Scales down the estimates of how likely each input is to be needed for the bug.
 
@@ -112,7 +132,3 @@ def _calibrated(suspicions: list[float]) -> list[float]:
     sharpened = [min(_MOST, suspicion) ** 1.5 for suspicion in suspicions]
     scale = min(1.0, _EXPECTED_CAUSE_INPUTS / sum(sharpened))
     return [scale * suspicion for suspicion in sharpened]
-
-
-def _either(one: float, other: float) -> float:
-    return one + other - one * other

@@ -5,6 +5,9 @@ from collections.abc import Hashable
 
 from msgspec import Struct
 
+from winnow.protocols.interface import MessageClass
+from winnow.protocols.southbound import class_of
+from winnow.replay.derive.absent import addresses_of
 from winnow.trace.events import Caught, Input, Message, Settle, Trace
 from winnow.trace.scenarios.kinds import (
     FAILURE_OF,
@@ -15,6 +18,7 @@ from winnow.trace.scenarios.kinds import (
 )
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.selecting import contradict
+from winnow.trace.violation import Witness
 
 
 class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
@@ -79,6 +83,29 @@ def read_steps(trace: Trace) -> list[OutlinedInput]:
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
     return steps
+
+
+def bursts_that_wrote(trace: Trace, witness: Witness, steps: list[OutlinedInput]) -> set[int]:
+    """Finds, for each switch on the path of the violation's frame, the burst in which it was last
+    sent a write that names the frame's addressee. A wrong entry may lie unused for a long time.
+    """
+    hosts = (each for each in trace.header.topology.hosts if each.name in witness.hosts[1:2])
+    addresses = [address for host in hosts for address in addresses_of(host)]
+    unwritten = {hop.switch for hop in witness.path} if addresses else set()
+    burst_of = {step.number: step.burst for step in steps}
+    bursts, has_written = set(), False
+    for record in reversed(trace.records):
+        if type(record) is Message and record.dest in unwritten:
+            is_write = class_of(record.data) is MessageClass.WRITE
+            if is_write and any(address in record.data for address in addresses):
+                unwritten.remove(record.dest)
+                has_written = True
+        elif has_written and type(record) is Input:
+            bursts.add(burst_of[record.number])
+            has_written = False
+        if not (unwritten or has_written):
+            break
+    return bursts
 
 
 def link_name(one: int, other: int) -> str:

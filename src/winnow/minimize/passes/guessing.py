@@ -8,14 +8,13 @@ from msgspec.structs import replace
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.cutting.input_groups import TIME, InputGroups
-from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Trial
 from winnow.minimize.passes.inputs import cut_of
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
-from winnow.trace.scenarios.kinds import RECOVERY_OF
 
-# So many of the most suspect faults are tried, and then so many of the trace's last inputs.
-_SUSPECTS, _TAILS = (3, 6, 10, 16, 26), (64, 192, 576)
+# So many of the most suspect faults are tried, and then so many of the most suspect inputs.
+_SUSPECTS, _WIDTHS = (3, 6, 10, 16, 26), (64, 192, 576)
 
 
 def first_guesses(bench: Workbench, whole: Trial) -> list[Subsequence]:
@@ -47,14 +46,25 @@ def _make_guesses(bench: Workbench, whole: Trial) -> Iterator[Subsequence]:
     yield from (
         [*small, *hurried[2::3], *paced[3:4]] if small and bench.shrinks_topology else likeliest
     )
-    yield from (cut_of(bench, whole, inputs) for inputs in tails(groups))
+    for inputs in wider_slices(groups):
+        wide = cut_of(bench, whole, inputs)
+        yield _on_own_network(bench, wide)
+
+
+def _on_own_network(bench: Workbench, candidate: Subsequence) -> Subsequence:
+    """Moves a wide slice to the switches that it touches, if that spares it many."""
+    switches = len(bench.outline.topology.switches)
+    if not bench.shrinks_topology or switches <= MANY_SWITCHES:
+        return candidate
+    small = bench.candidates.on_switches(candidate, SwitchPicker.as_recorded)
+    return small if 0 < len(small.switches or ()) <= 0.6 * switches else candidate
 
 
 def most_suspect(groups: InputGroups) -> list[list[int]]:
     """Returns guesses at the inputs that a bug needs: the few most suspect faults with their
     recoveries, in lists of growing length, and the inputs on the most suspect link, switch or host.
     """
-    ranked = sorted(groups.grouped_by(lambda each: each.number), key=groups.suspicion_of)[::-1]
+    ranked = _ranked(groups)
     sizes = (size for size in _SUSPECTS if 2 * size <= len(ranked))
     found = [[number for pair in ranked[:size] for number in pair] for size in sizes]
     if found and groups.suspicion_of(ranked[0]) > groups.suspicion_of(ranked[-1]):
@@ -76,21 +86,22 @@ def latest_changes(groups: InputGroups) -> list[list[int]]:
     return [changes[-size:] for size in sizes if 0 < size < len(groups.inputs)]
 
 
-def tails(groups: InputGroups) -> Iterator[list[int]]:
-    """Yields ever longer endings of the trace, as guesses at the inputs that the bug needs. Each
-    has the earlier faults that were still in force when it began.
+def wider_slices(groups: InputGroups) -> Iterator[list[int]]:
+    """Yields ever more of the most suspect inputs, each failure with its recovery.
 
-    Harm may be done long before it shows, by inputs that no guess can see.
+    They reach far back along whatever is tied to the violation (clues/guesses.py), and take in
+    more and more of the trace's end.
     """
+    ranked, kept = iter(_ranked(groups)), list[int]()
+    for width in (each for each in _WIDTHS if 2 * each <= len(groups.inputs)):
+        while len(kept) < width:
+            kept += next(ranked)
+        yield sorted(kept)
 
-    def is_lasting(number: int) -> bool:
-        each = groups.inputs[number]
-        return each.had_effect and each.line.do in RECOVERY_OF and each.line.selector is None
 
-    numbers, pairs = [*groups.inputs], groups.grouped_by(lambda each: each.number)
-    for first in (numbers[-size] for size in _TAILS if 2 * size <= len(numbers)):
-        kept = (pair for pair in pairs if pair[-1] >= first or is_lasting(pair[-1]))
-        yield sorted(number for pair in kept for number in pair)
+def _ranked(groups: InputGroups) -> list[tuple[int, ...]]:
+    """Each failure with its recovery, the most suspect first. Of equals, the later goes first."""
+    return sorted(groups.grouped_by(lambda each: each.number), key=groups.suspicion_of)[::-1]
 
 
 def detour(bench: Workbench, whole: Trial) -> Subsequence:
