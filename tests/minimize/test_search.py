@@ -3,7 +3,9 @@
 import random
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
 from itertools import combinations, pairwise
 
 import pytest
@@ -101,11 +103,16 @@ def test_a_dependable_bug_shrinks_to_its_cause_on_any_number_of_slots(
         assert best.orderings == 0
 
 
+def flaky_result(rate: float, seed: int) -> Certificate | None:
+    run = Run(replace(planted(seed), rate=rate), seed)
+    return result_of(run) if run.until().ledger.best else None
+
+
 @pytest.mark.parametrize(("rate", "exact"), [(0.9, 190), (0.7, 190), (0.5, 190)])
 def test_a_flaky_bug_is_nearly_always_exact_and_its_rate_is_stated(rate: float, exact: int) -> None:
     """On 40 seeds, a search that had lost a fifth of its exact results still passed."""
-    runs = [Run(replace(planted(seed), rate=rate), seed) for seed in range(200)]
-    results = [result_of(run) for run in runs if run.until().ledger.best]
+    with ProcessPoolExecutor(4) as pool:
+        results = [*filter(None, pool.map(partial(flaky_result, rate), range(200)))]
     assert sum(best.inputs == 4 for best in results) >= exact
     # At 50% a batch fails every other time, and the same inputs get no second go.
     assert len(results) >= (190 if rate == 0.5 else 200)
