@@ -55,6 +55,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [What an accident leaves in the store](mishaps-in-the-store.md)
 - [gRPC messages](grpc-messages.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
+- [A night belongs to the farm](a-night-belongs-to-the-farm.md)
 - [Entries by experiment](entries-by-experiment.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)

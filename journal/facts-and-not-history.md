@@ -25,7 +25,9 @@ One more guess was found on the way. A check counted if its build had *ever sinc
 
 A night stores the ids of the bugs that earlier nights have reported. The first design stored only a moment, and called every bug old that was listed by then. An independent attempt to break it showed a false pass: a pull request's bug that was listed during main's night was old in the first build of main that had it. That attempt also showed that a check of a branch made an old bug "back" in every later night, so a night now counts only fixes that had closed their bug. A night on the same digest or commit takes the same baseline, so no reader of a verdict need be tracked.
 
-The price is that a bug stays new until the build changes, since tomorrow's night and a retry after midnight are the same request. `--baseline` ends that. A label that is no commit does not count as the same build, or a team that labels every build `main` would never get a new baseline. So a retry of a build that is not reproducible, under such a label, has a later baseline.
+The price is that a bug stays new until the build changes, since tomorrow's night and a retry after midnight are the same request. `--baseline` ends that. At first a label that is no commit did not count as the same build, or a team that labels every build `main` would never have got a new baseline. But a retry of a build that is not reproducible then passed the bug that its first try had found.
+
+So a night is now taken for a retry unless a fact says otherwise: another label, or another commit. The command sends the commit of the target's folder whatever the label is, which keeps `main` working in a checkout. Outside git, with one label for all builds, a bug stays new until it is muted or `--baseline` is given. That fails a night for a bug which the build does have, and is the safer error. We did not let an equal commit overrule two labels, since a checkout that only holds the target file keeps its commit while the image changes.
 
 ## Whose notes they are
 

@@ -15,13 +15,25 @@ def _shift(*situations: str) -> ShiftCounts:
 
 def test_the_topologies_take_turns_but_for_those_on_which_no_input_can_be_tried() -> None:
     book = Book.opened(["large", "small", "unstartable", "broken"])
-    assert [book.pick_topology(number) for number in range(4)] == list(book.topologies)
-    assert [book.pick_topology(number) for number in range(70)].count("large") == 10
+    assert book.turns[1::2] == ("small", "unstartable", "broken")
+    assert [book.pick_topology(number) for number in range(70)].count("large") == 40
     for _ in range(2):
         book.take_shift("large", _shift())
         book.take_shift("unstartable", ShiftCounts())
         book.take_shift("broken", ShiftCounts(runs=1, failed_at_start=1))
-    assert [book.pick_topology(number) for number in range(4)] == 2 * ["large", "small"]
+    assert [book.pick_topology(number) for number in range(6)] == 2 * ["large", "small", "large"]
+
+
+@pytest.mark.parametrize("asked", [1, 2, 3])
+@pytest.mark.parametrize("smaller", [0, 1, 3, 6])
+def test_the_networks_that_were_asked_for_have_half_of_the_turns_however_soon_the_night_ends(
+    asked: int, smaller: int
+) -> None:
+    large = [f"large {number}" for number in range(asked)]
+    book = Book.opened([*large, *map(str, range(smaller))], asked=asked)
+    assert {*book.turns} == {*book.topologies} and len({*map(book.turns.count, large)}) == 1
+    for shifts in range(1, 40):
+        assert 2 * sum(book.pick_topology(number) in large for number in range(shifts)) >= shifts
 
 
 def test_the_report_says_what_never_came_and_whether_news_had_stopped() -> None:

@@ -100,8 +100,12 @@ class Client:
         token: str,
         authority: str | None = None,
         patience_s: float = PATIENCE_S,
+        unix_socket: str = "",
     ) -> None:
-        """`authority` is the file of the CA that signed the coordinators' certificates."""
+        """`authority` is the file of the CA that signed the coordinators' certificates.
+
+        A coordinator's own child reaches it at the abstract address `unix_socket`.
+        """
         self.urls = [url.strip().rstrip("/") for url in urls]
         for url in self.urls:
             _check_url(url)
@@ -110,12 +114,14 @@ class Client:
         self.priority: Priority = "normal"  # of the jobs that this client starts, but for nights
         self._patience_s = patience_s
         self._chosen: str | None = None
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
+        transport = httpx.HTTPTransport(
             verify=_tls_context(self.urls, authority),
             trust_env=False,
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
+            uds=f"\0{unix_socket}" if unix_socket else None,
         )
+        headers = {"Authorization": f"Bearer {token}"}
+        self._http = httpx.Client(headers=headers, trust_env=False, transport=transport)
 
     @classmethod
     def from_environment(cls, token: str = "") -> "Client":
@@ -186,6 +192,12 @@ class Client:
 
     def night(self, job: str) -> shapes.NightReport:
         return self._get(f"nights/{_segment(job)}", shapes.NightReport)
+
+    def due_checks(self, night: str) -> shapes.DueChecks:
+        return self._get(f"nights/{_segment(night)}/checks", shapes.DueChecks)
+
+    def note_outcome(self, night: str, outcome: shapes.CheckOutcome) -> Job:
+        return self._post(f"nights/{_segment(night)}/checks", outcome, Job)
 
     def builds(self) -> list[StoredBuild]:
         """The controller builds that have been fuzzed on the farm, the oldest first."""

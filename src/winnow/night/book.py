@@ -13,6 +13,7 @@ The coordinator saves the book as a blob, and each shift starts from the latest 
 """
 
 from collections.abc import Sequence
+from itertools import cycle, islice
 from typing import Literal, TypeVar
 
 import msgspec
@@ -40,7 +41,7 @@ class Book(Struct):
     failures.
     """
 
-    topologies: dict[str, ShiftCounts]  # the one that was asked for comes first
+    topologies: dict[str, ShiftCounts]  # those that were asked for come first
     total: ShiftCounts = field(default_factory=ShiftCounts)
     workers: int = 1
     # These two make each saved book a blob of its own, so that deleting an old one harms no other.
@@ -51,12 +52,13 @@ class Book(Struct):
     curve: list[tuple[float, int]] = []  # seconds of fuzzing, and the situations reached by then
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
+    asked: int = 1  # so many of `topologies` were asked for, and the others are smaller ones
     unpacked: int = 0  # how many of `failures` came in packs, and so are in the night's count too
 
     @classmethod
-    def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
+    def opened(cls, topologies: Sequence[str], name: str = "", asked: int = 1) -> "Book":
         """Returns empty totals, for a night of fuzzing that has yet to begin."""
-        return cls({each: ShiftCounts() for each in topologies}, name=name)
+        return cls({each: ShiftCounts() for each in topologies}, name=name, asked=asked)
 
     @property
     def is_futile(self) -> bool:
@@ -74,15 +76,21 @@ class Book(Struct):
         """The topologies of the next stretches of fuzzing that are handed to workers. They take
         turns, and one on which the controller mostly cannot start is skipped.
 
-        A large network makes a fifth as many failures in a second as a small one. So the one that
-        was asked for, which comes first, gets half as many turns if it has several smaller ones.
+        Those that were asked for get every other turn, and one more. So they have over half of the
+        time, however early the night ends: A a A b A c A, and again.
         """
         usable = [
             name
             for name, counts in self.topologies.items()
             if self.futile.get(name, 0) <= 1 + counts.runs - counts.failed_at_start
         ] or list(self.topologies)
-        return tuple(usable + usable[1:] if len(usable) > 2 else usable)
+        asked = [name for name in [*self.topologies][: self.asked] if name in usable]
+        smaller = usable[len(asked) :]
+        if not (asked and smaller):
+            return tuple(usable)
+        in_turn = cycle(asked)
+        turns = [name for each in smaller for name in (next(in_turn), each)]
+        return *turns, *islice(in_turn, len(asked) - len(smaller) % len(asked))
 
     def take_shift(self, topology: str, counts: ShiftCounts) -> None:
         """Adds to the totals what one worker has reported of its fuzzing on this topology."""

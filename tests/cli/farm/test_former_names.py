@@ -1,11 +1,11 @@
 """Which bugs of other names a night replays, once its own name has a bug."""
 
 from types import SimpleNamespace
-from typing import Any, cast
+from typing import Any
 
 import pytest
 
-from winnow.farm.rechecks.known_bugs import KnownBugs
+from winnow.farm.nights.due_checks import of_former_names
 
 
 @pytest.mark.parametrize(
@@ -15,9 +15,6 @@ from winnow.farm.rechecks.known_bugs import KnownBugs
 def test_a_former_name_is_told_from_a_living_branch(
     nights: list[str], found_unix_s: float, is_replayed: bool
 ) -> None:
-    jobs = [SimpleNamespace(submitted_unix_s=at, target=name) for at, name in enumerate(nights, 1)]
-    client: Any = SimpleNamespace(
-        store_build=lambda *_: SimpleNamespace(target="new"), jobs=lambda **_: reversed(jobs)
-    )
+    jobs: Any = [SimpleNamespace(submitted_unix_s=at, target=it) for at, it in enumerate(nights, 1)]
     bug: Any = SimpleNamespace(target="old", first_unix_s=found_unix_s)
-    assert bool(KnownBugs(client, cast(Any, None), "key")._of_former_names([bug])) == is_replayed
+    assert bool(of_former_names("new", [bug], reversed(jobs))) == is_replayed

@@ -1,6 +1,7 @@
 """One bug must not hide another in a real farm's list."""
 
 import math
+import uuid
 from pathlib import Path
 
 import pytest
@@ -8,11 +9,13 @@ import pytest
 from tests.cli.test_commands import as_json
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
 from winnow.farm.client import Client
+from winnow.farm.intake.shapes import DueChecks, DueReplay, ReplayedBug
 from winnow.farm.rechecks import known_bugs
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
 from winnow.fixes.reports import FixReport
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 
 RULES = """
@@ -104,6 +107,15 @@ def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_f
     assert client.status(other.job).original_inputs == 2
 
 
+def _replayed(client: Client, bug: str, build: Target, deadline_s: float) -> ReplayedBug:
+    """Makes a night's check of the bug in this process, where the test can alter it."""
+    due = DueChecks(client.store_build(build, "night"), [], [], 0, 0, is_repeated=False)
+    known = known_bugs.KnownBugs(client, build, uuid.uuid4().hex, due)
+    found = known.replay(DueReplay(client.bug(bug).bug, may_record=True), deadline_s).replayed
+    assert found is not None
+    return found
+
+
 @pytest.mark.usefixtures("farm")
 def test_a_night_whose_time_ends_before_the_other_failures_are_replayed_records_no_fix(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -115,9 +127,9 @@ def test_a_night_whose_time_ends_before_the_other_failures_are_replayed_records_
     assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
     monkeypatch.setattr(known_bugs, "check_build", lambda *_: FixReport("fixed", "it passed"))
     client = Client.from_environment()
-    (hurried,) = known_bugs.KnownBugs(client, new, "tonight").recheck(-math.inf)
-    assert (hurried.finding, hurried.bug.fixed_build) == ("inconclusive", None)
-    (later,) = known_bugs.KnownBugs(client, new, "tomorrow").recheck(math.inf)
+    hurried = _replayed(client, bug, new, -math.inf)
+    assert (hurried.finding, client.bug(bug).bug.fixed_build) == ("inconclusive", None)
+    later = _replayed(client, bug, new, math.inf)
     assert (later.finding, len(client.bugs().bugs)) == ("gone", 2)
 
 
@@ -146,6 +158,6 @@ def test_a_night_under_a_new_name_replays_the_other_failures_too_and_records_not
     client = Client.from_environment()
     for mode, finding in (("second-link", "still-there"), ("", "gone")):
         new = load_target(toy_target(tmp_path / finding, mode, name="toy-2"))
-        (recheck,) = known_bugs.KnownBugs(client, new, finding).recheck(math.inf)
+        recheck = _replayed(client, bug, new, math.inf)
         assert recheck.finding == finding, recheck.reason
     assert [(each.bug, each.check) for each in client.bugs().bugs] == [(bug, None)]

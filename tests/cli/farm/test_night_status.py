@@ -15,11 +15,12 @@ from msgspec.structs import replace
 from bench.farm.rig import wait_until
 from tests.cli.test_commands import WINNOW, as_json
 from tests.farm.bugs.failures import failure, save
-from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
+from tests.night.toys import WORKERS, bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
 from winnow.farm.bugs.records import FixCheck
 from winnow.farm.client import Client
 from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.model.jobs import Job
+from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
 from winnow.farm.storage.access.client import connect
 from winnow.trace.file import encode_trace, parse_trace
@@ -83,6 +84,27 @@ def test_a_night_whose_replays_reproduce_an_open_bug_does_not_pass(tmp_path: Pat
     # The same command does not replay it again, and must give the same answer.
     assert [each["bug"] for each in _night(tuesday, *NO_FUZZING, status=1)["bugs"]] == [bug]
     _night(tuesday, *NO_FUZZING, "--fail-on", "new")
+
+
+def test_a_detached_night_replays_known_bugs_though_every_coordinator_is_killed_meanwhile(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    bug = _known_bug(toy_target(tmp_path / "monday", "crash"))
+    tuesday = toy_target(tmp_path / "tuesday", "crash")
+    _signal_workers(farm, signal.SIGSTOP)
+    try:
+        night = _night(tuesday, *NO_FUZZING, "--detach")["job"]
+        wait_until(lambda: _jobs("replay"), 120)
+        for node in farm.nodes():
+            if node.role == "coordinator":
+                node.signal(signal.SIGKILL)
+    finally:
+        _signal_workers(farm, signal.SIGCONT)
+    asyncio.run(readiness.bring_up(farm, farm.plan(WORKERS)))
+    assert as_json("status", night, "--wait")["verdict"]["alarms"] == [bug]
+    (known,) = Client.from_environment().night(night).known
+    assert (known.finding, known.bug.last_build) == ("still-there", build_of(load_target(tuesday)))
+    assert [job.replaying.times for job in _jobs("replay") if job.replaying].count(1) == 1
 
 
 def test_a_night_replays_a_bug_that_was_listed_while_it_ran(

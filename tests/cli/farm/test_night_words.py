@@ -56,4 +56,4 @@ def test_the_first_line_names_whatever_fails_a_night_that_fails_only_on_news(
     report = NightReport(job, coverage_of(Book.opened(["ring"]), [], []), [(bug, 2)], 0, [], 2)
     verdict = judge_night(report, [bug])
     assert verdict.exit_status == 1
-    assert words in _describe(report, verdict, [], []).splitlines()[0]
+    assert words in _describe(report, verdict).splitlines()[0]

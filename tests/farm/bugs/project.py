@@ -15,7 +15,6 @@ from tests.farm.frontend.api.served import WITH_AN_OPERATOR, served
 from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.storage.access.memory import Contents, MemoryStorage
 from winnow.cli.farm import fixes
-from winnow.cli.farm.night import _terms
 from winnow.farm.bugs.records import Bug, FixCheck, FixVerdict
 from winnow.farm.bugs.service import Triage
 from winnow.farm.client import Client
@@ -78,9 +77,24 @@ class Project:
     def note_check(self, job: str, verdict: FixVerdict, target: Target) -> None:
         self.client.note_check(job, FixCheck(verdict, target.label, "", build_of(target).digest))
 
-    def recheck(self, target: Target, fail_on: Literal["any", "new"] = "any") -> NightTerms:
-        known = known_bugs.KnownBugs(self.client, target, f"night {time.time()}")
-        return _terms(fail_on, [], known.recheck(time.monotonic() + 600))
+    def begin(
+        self, target: Target, fail_on: Literal["any", "new"] = "any", key: str | None = None
+    ) -> str:
+        """Asks for a night as `winnow night` does. No check is made until `check` is called."""
+        terms = NightTerms(fail_on)
+        request = NightRequest(target, {"ring": TOPOLOGY}, 600, 1, terms=terms, with_checks=True)
+        return self.client.start_night(request, key).job
+
+    def check(self, night: str) -> str:
+        """Makes the night's checks, as the child of its coordinator does."""
+        known_bugs.make_checks(self.client, night)
+        return night
+
+    def recheck(self, target: Target) -> NightTerms:
+        """What the replays of a new night show."""
+        night = self.client.status(self.check(self.begin(target))).night
+        assert night is not None
+        return night.terms
 
     def check_fix(self, job: str, target: Target) -> FixReport:
         """As `winnow fixed` does."""
@@ -101,7 +115,7 @@ class Project:
         return verdict
 
     def night(self, target: Target, fail_on: Literal["any", "new"] = "any") -> JobVerdict:
-        return self.end(self.start(target, self.recheck(target, fail_on)))
+        return self.end(self.check(self.begin(target, fail_on)))
 
     def restarted(self) -> Triage:
         ledger = MemoryStorage(self._contents).ledger
@@ -141,6 +155,8 @@ class Project:
     def fetch(self, blob: str) -> bytes:
         if blob in self.deleted:
             raise NotFoundError(f"trace {blob} was deleted")
+        if blob not in self._found_in:  # it is a build
+            return Client.fetch(self.client, blob)
         return standin_trace(PLANTED, "look", blob, target=self._found_in[blob])
 
     def minimize(self, data: bytes, _key: str) -> None:

@@ -5,17 +5,14 @@ two projects. Some come in the middle of a night. Each night ends by being cance
 step a restarted coordinator must list the same bugs. The last night is under a new name.
 """
 
-import math
 import random
 from contextlib import suppress
 
 import pytest
 
 from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
-from winnow.cli.farm.night import _terms
 from winnow.farm.bugs.records import Bug, BugEdit
 from winnow.farm.model.jobs import JobVerdict
-from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
@@ -113,16 +110,11 @@ class Story:
         project, before = self.project, self._bugs_in(target)
         states, may_lack_traces = self._states(), self._lacks_traces()
         owed = {it for it in before if states[it] == "unsorted" and self._is_owed_a_replay(it)}
-        known = KnownBugs(project.client, target, key := f"night {len(self.verdicts)}")
-
-        def replay() -> str:
-            return project.start(target, _terms("any", [], known.recheck(math.inf)), key)
-
-        night, checked = replay(), self._bugs_in(target)
+        night, checked = project.check(project.begin(target)), self._bugs_in(target)
         self._check_what_was_closed(states)
         meanwhile = self.chance.choice(("", "", "fix", "merge", "split", "mute"))
         self.step(meanwhile)
-        verdict = self.verdicts[night] = project.end(replay())
+        verdict = self.verdicts[night] = project.end(project.check(night))
         if not (before or may_lack_traces):
             assert is_clean(verdict), "a build with no known bug is blamed"
         for job, earlier in before.items():

@@ -9,12 +9,10 @@ from bench.farm.standin import standin_trace
 from tests.farm.bugs.failures import failure
 from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_setbacks import PLANTED
-from winnow.cli.farm.night import _terms
 from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.client import Client
 from winnow.farm.model.jobs import NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 
@@ -22,8 +20,7 @@ from winnow.trace.targets.target import Target
 
 
 def _run_the_command(project: Project, target: Target) -> str:
-    known = KnownBugs(project.client, target, "key", night_to_rejoin(project.client, "key"))
-    return project.start(target, _terms("any", [], known.recheck(math.inf)), "key")
+    return project.check(project.begin(target, key="key"))
 
 
 def _end_after_a_run(project: Project, night: str) -> None:
@@ -96,7 +93,7 @@ def test_a_command_whose_first_night_made_no_run_records_fixes(project: Project)
     job = project.fail(build("v1", "a1"), "a1")
     second = _run_the_command(project, tonight)
     assert second != first and project.bug(job).state == "fixed"
-    assert night_to_rejoin(project.client, "key") == project.client.status(second)
+    assert _run_the_command(project, tonight) == second
 
 
 @pytest.mark.parametrize("is_older", [False, True])
@@ -137,6 +134,21 @@ def test_a_bug_is_new_to_a_retry_if_no_command_has_read_the_verdict_of_its_first
     project.fail(tonight, "a1")
     _run_its_course(project, first)
     assert bool(project.night(retry, "new").alarms) == is_new
+
+
+@pytest.mark.parametrize("label", ["", "main"])
+@pytest.mark.parametrize(
+    ("commits", "is_new"),
+    [(("", ""), True), ((COMMIT, COMMIT), True), ((COMMIT, ""), True), ((COMMIT, "5e3b02"), False)],
+)
+def test_a_build_with_the_same_label_is_taken_for_a_retry_unless_its_commit_is_another(
+    project: Project, label: str, commits: tuple[str, str], is_new: bool
+) -> None:
+    first = project.start(tonight := build(label, "a1"), NightTerms("new", commit=commits[0]))
+    bug = project.bug(project.fail(tonight, "a1")).bug
+    _run_its_course(project, first)
+    terms = NightTerms("new", present=(bug,), commit=commits[1])
+    assert bool(project.end(project.start(build(label, "a1", "again"), terms)).alarms) == is_new
 
 
 def test_a_retry_answers_alike_though_a_later_build_has_had_its_night(project: Project) -> None:

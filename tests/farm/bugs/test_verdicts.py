@@ -1,6 +1,5 @@
 """Nothing that another command, branch, project or team does changes a night's verdict."""
 
-import math
 import time
 from pathlib import Path
 
@@ -14,11 +13,10 @@ from tests.farm.bugs.failures import failure
 from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from tests.farm.frontend.web.test_pages import sign_in
 from tests.night.toys import toy_target
-from winnow.cli.farm.night import _takes_more_replays, _terms, _write_junit
+from winnow.cli.farm.night import _write_junit
 from winnow.farm.bugs.records import BugEdit
-from winnow.farm.model.jobs import JobVerdict, NightTerms
+from winnow.farm.model.jobs import NightTerms
 from winnow.farm.rechecks.farm_replays import FarmReplays, Leftovers
-from winnow.farm.rechecks.known_bugs import KnownBugs
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import build_of
 
@@ -46,9 +44,12 @@ def test_a_repeated_night_does_not_blame_a_bug_whose_failing_part_has_left_it(
 ) -> None:
     one, other = (project.fail(build("v1", "a1", "b1"), cause) for cause in ("a1", "b1"))
     project.client.merge(other, one)
-    project.start(tonight := build("v2", "b1"), project.recheck(tonight), "key")
+    night = project.check(project.begin(tonight := build("v2", "b1"), key="key"))
+    project.save(failure("run", None, part_of=night, submitted_by=f"campaign {night}"))
+    project.end(night)
     project.client.split(one, [])
-    verdict = project.end(project.start(tonight, project.recheck(tonight), "key"))
+    terms = project.client.night(project.check(project.begin(tonight, key="key"))).terms
+    verdict = project.end(project.start(tonight, terms))
     assert verdict.alarms == (project.bug(other).bug,)
 
 
@@ -62,9 +63,9 @@ def test_a_check_on_a_branch_hides_no_bug_from_a_night_that_is_starting(
     project: Project, is_fixed_there: bool
 ) -> None:
     job = project.fail(V1, "a1")
-    terms = project.recheck(V1)
+    night = project.begin(V1)
     project.note_check(job, "fixed" if is_fixed_there else "still-there", build("branch"))
-    assert project.end(project.start(V1, terms)).name == "failed"
+    assert project.end(project.check(night)).name == "failed"
 
 
 @pytest.mark.parametrize("change", ["listed", "listed and fixed", "reopened", "merged"])
@@ -73,8 +74,7 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
     project: Project, change: str, replays: str
 ) -> None:
     earlier, tonight = project.fail(V1, "a1"), build("v2", *["a2", "b1"] * (replays == "failing"))
-    known = KnownBugs(project.client, tonight, "tonight")
-    night = project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    night = project.check(project.begin(tonight))
     later = project.fail(build("branch", "a2", "b1"), "a2" if change == "reopened" else "b1")
     if change == "listed and fixed":
         project.note_check(later, "fixed", build("the branch's fix"))
@@ -82,7 +82,7 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
         project.client.merge(later, earlier)
     listed = project.bug(later)
     if replays != "none":
-        project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+        project.check(night)
     verdict = project.end(night)
     assert (is_clean(verdict), bool(verdict.alarms)) == (replays == "clean", replays == "failing")
     assert project.bug(later) == listed
@@ -92,15 +92,11 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
 def test_a_road_that_joins_a_bug_after_its_clean_replays_must_be_replayed_too(
     project: Project, is_replayed: bool
 ) -> None:
-    known = KnownBugs(project.client, tonight := build("v2", "a2"), "tonight")
-
-    def replay() -> str:
-        return project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
-
+    night = project.begin(build("v2", "a2"))
     for cause in ("a1", "a2"):
-        night = replay()
+        project.check(night)
         project.fail(build("branch", "a1", "a2"), cause)
-    verdict = project.end(replay() if is_replayed else night)
+    verdict = project.end(project.check(night) if is_replayed else night)
     assert not is_clean(verdict) and bool(verdict.alarms) == is_replayed
 
 
@@ -109,21 +105,12 @@ def test_an_old_builds_road_that_joins_a_fixed_bug_during_a_night_must_be_replay
     project: Project, is_replayed: bool
 ) -> None:
     project.fail(old := build("v1", "a1", "a2"), "a1")
-    known = KnownBugs(project.client, tonight := build("v2", "a2"), "tonight")
-    night = project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+    night = project.check(project.begin(build("v2", "a2")))
     assert project.bug(project.fail(old, "a2")).state == "fixed"
     if is_replayed:
-        project.start(tonight, _terms("any", [], known.recheck(math.inf)), "key")
+        project.check(night)
     verdict = project.end(night)
     assert not is_clean(verdict) and bool(verdict.alarms) == is_replayed
-
-
-def test_the_command_has_no_night_judged_anew_that_has_failed(project: Project) -> None:
-    night = project.client.status(project.start(V1, NightTerms()))
-    ended = replace(night, state="done", verdict=JobVerdict("unjudged", 3))
-    assert _takes_more_replays(night) and _takes_more_replays(ended)
-    assert not _takes_more_replays(replace(ended, verdict=JobVerdict("failed", 1)))
-    assert not _takes_more_replays(replace(ended, state="cancelled"))
 
 
 def test_a_merge_across_projects_hides_the_bug_from_neither(project: Project) -> None:
@@ -163,10 +150,10 @@ def _cut_all_short(_: FarmReplays, blobs: dict[str, str], *__: object) -> Leftov
 def test_a_night_replays_the_bug_that_its_own_check_has_left_open(
     project: Project, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    project.fail(V1, "a1")
-    cut_short = project.fail(V1, "a1")
+    first, cut_short = project.fail(V1, "a1"), project.fail(V1, "a1")
     monkeypatch.setattr(FarmReplays, "still_failing", _cut_all_short)
-    assert project.bug(cut_short).bug != (project.recheck(build("v2")).absent[-1])
+    absent = project.recheck(build("v2")).absent
+    assert sorted(project.bug(each).bug for each in (first, cut_short)) == sorted({*absent})
     assert project.bug(cut_short).check is not None
 
 

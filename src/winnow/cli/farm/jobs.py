@@ -209,7 +209,7 @@ def _listing(jobs: list[Job]) -> str:
 def follow(client: "Client", job: Job, on_change: Callable[[Job], None]) -> Job:
     """Polls a job until it has ended, through any outage of the farm, and gives its last status."""
     shown_version = 0
-    while job.is_open:
+    while not job.is_settled:
         if job.version != shown_version:
             on_change(job)
             shown_version = job.version

@@ -5,7 +5,6 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -13,7 +12,6 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
-from msgspec.structs import replace
 
 from winnow.cli import options
 from winnow.cli.bug_line import describe_bug
@@ -21,24 +19,19 @@ from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
 from winnow.cli.output import Status, example, finish, invocation, note
 from winnow.farm.bugs.records import Bug
-from winnow.farm.model.jobs import LONGEST_UNTOLD, MOST_UNTOLD, Job, JobVerdict, NightTerms
+from winnow.farm.model.jobs import Job, JobVerdict, NightTerms
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import FAILED, PASSED, UNJUDGED, Reason
-from winnow.trace.targets.build import build_of
+from winnow.trace.targets.build import build_of, git_commit_of
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
     from winnow.farm.intake.shapes import NightReport
-    from winnow.farm.rechecks.known_bugs import Origin, Recheck
 
 app = typer.Typer()
 
 PROGRESS_EVERY_S = 15.0
-# The known bugs are replayed before the fuzzing begins, but for no longer than this, in case the
-# build hangs. The bisections at the end have the same limit.
-RECHECK_WITHIN_S = 1200.0
-LOOK_FOR_BUGS_EVERY_S = 30.0  # that other jobs have listed or reopened during the night
 
 
 @app.command(
@@ -75,13 +68,16 @@ def night(
         str | None, typer.Option(help="Names the night, and picks its seeds. Default: the date.")
     ] = None,
     junit: options.JunitOption = None,
+    detach: Annotated[
+        bool, typer.Option("--detach", help="Return as soon as the farm has stored the night.")
+    ] = False,
 ) -> None:
     """Keep the farm fuzzing for some hours, minimize what is new, and list the bugs.
 
-    It begins by replaying the known bugs on this build, and ends by bisecting the new ones. Its
-    last tenth, or 15 minutes if that is less, is kept for minimizing.
+    The farm also replays the known bugs on this build, and bisects the new ones. The night's last
+    tenth, or 15 minutes if that is less, is kept for minimizing.
 
-    The fuzzing runs on the farm, so it goes on if this command is stopped. `winnow cancel` ends it.
+    The farm does all of that, so it goes on if this command is stopped. `winnow cancel` ends it.
     If you run the command again on the same day with the same build and options, it follows the
     same job.
 
@@ -89,13 +85,13 @@ def night(
     the disk on a healthy worker. Otherwise it exits with 3 if too little was judged, if a run could
     not be finished, or if a known bug could not be judged.
     """
-    from winnow.farm.client import FarmError
     from winnow.farm.intake.shapes import NightRequest
-    from winnow.farm.rechecks.known_bugs import KnownBugs, night_to_rejoin
     from winnow.farm.records.encodings import lasting_id_of
     from winnow.night.topologies import with_smaller
     from winnow.trace.topologies.topology_file import load_topology
 
+    if detach and junit:
+        raise BadInputError("--junit needs the verdict (repeat the command later without --detach)")
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build, upgrade_from)
     target = options.with_weights(target, weight)
@@ -108,30 +104,15 @@ def night(
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
     options.prepare_junit(junit)
     client = connect()
-    baseline = baseline and _ended_night(client.status(baseline), target.filed_under)
-    known = KnownBugs(client, target, f"night {digest}", night_to_rejoin(client, digest))
-    rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
+    commit = git_commit_of(target_path)
     left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
-    terms = _terms(fail_on, asked, rechecks, baseline)
-    request = NightRequest(target, topologies, left_s, seed, events, count, terms)
+    terms = NightTerms(fail_on, tuple(dict.fromkeys(asked)), baseline=baseline, commit=commit)
+    request = NightRequest(target, topologies, left_s, seed, events, count, terms, with_checks=True)
     job = client.start_night(request, digest)
-    untold: list[Recheck] = []
-
-    def replay_later_bugs() -> None:
-        """If the farm refuses this, the night goes on, and cannot pass without those replays."""
-        try:
-            untold.extend(known.recheck(time.monotonic() + RECHECK_WITHIN_S))
-            again = replace(request, seconds=0, terms=_terms(fail_on, asked, untold, baseline))
-            if untold and _takes_more_replays(client.status(job.job)):
-                client.start_night(again, digest)
-                rechecks.extend(untold)
-                untold.clear()
-        except FarmError as error:
-            note(f"No newly listed bug can be replayed just now: {error}")
-
-    report = _follow(client, job, replay_later_bugs)
-    fuzzed = [bug for bug, times in report.bugs if times]
-    origins = known.bisect(fuzzed, time.monotonic() + RECHECK_WITHIN_S)
+    if detach:
+        text = f"{_where(job)}\nFollow it with `winnow status {job.job} --wait`."
+        finish(text, {"job": job.job, "build": job.build, "seed": seed, "key": name})
+    report = _follow(client, job)
     verdict, seconds = report.verdict, time.monotonic() - began_s
     assert verdict is not None
     if junit is not None:
@@ -149,70 +130,37 @@ def night(
         "complaints": verdict.complaints,
         "coverage": report.coverage,
         "bugs": [msgspec.structs.asdict(bug) | {"tonight": times} for bug, times in report.bugs],
-        "known": rechecks,
-        "bisected": origins,
+        "known": report.known,
+        "bisected": report.bisected,
         "build": build_of(target),
         "seed": seed,
         "seconds": round(seconds, 1),
     }
-    finish(_describe(report, verdict, rechecks, origins), result, Status(verdict.exit_status))
+    finish(_describe(report, verdict), result, Status(verdict.exit_status))
 
 
-def _ended_night(job: Job, project: str) -> str:
-    """The farm would refuse another job too, but only after this build's replays were recorded."""
-    if job.night is None or job.is_open or job.target != project:
-        raise BadInputError(f"--baseline: job {job.job} is not a night of {project} that has ended")
-    return job.job
-
-
-def _takes_more_replays(night: Job) -> bool:
-    """Whether to repeat its request. That judges an ended night anew, by the mutes of the moment,
-    and starts another in place of one that has made no run.
-    """
-    has_failed = night.verdict and night.verdict.name == "failed"
-    return night.is_open or (night.state == "done" and not has_failed)
-
-
-def _terms(
-    fail_on: Literal["any", "new"], asked: list[str], rechecks: list["Recheck"], baseline: str = ""
-) -> NightTerms:
-    present = (each.bug.bug for each in rechecks if each.finding in ("back", "still-there"))
-    clean = (each for each in rechecks if each.finding in ("gone", "still-fixed"))
-    absent = (part for each in clean for part in each.parts)
-    untold = [each for each in rechecks if each.finding == "inconclusive"]
-    # One is enough to cost the night its verdict, so those that can do so most surely are kept.
-    untold.sort(
-        key=lambda each: (bool(each.bug.muted), each.bug.state not in ("fixed", "came-back"))
-    )
-    reasons = {each.bug.bug: each.reason[:LONGEST_UNTOLD] for each in untold[:MOST_UNTOLD]}
-    topologies = tuple(dict.fromkeys(asked))
-    return NightTerms(fail_on, topologies, tuple(present), reasons, tuple(absent), baseline)
-
-
-def _follow(client: "Client", job: Job, replay_later_bugs: Callable[[], None]) -> "NightReport":
-    """Waits for the overnight fuzzing job to end, and returns its report.
+def _follow(client: "Client", job: Job) -> "NightReport":
+    """Waits for the night's verdict, and returns its report.
 
     It prints progress meanwhile, less often into a log than on a terminal.
     """
     every_s = PROGRESS_EVERY_S if sys.stderr.isatty() else 20 * PROGRESS_EVERY_S
     if job.is_open:
-        note(f"The night is job {job.job}: {_address()}/jobs/{job.job}")
+        note(_where(job))
     report, told_s = partial(client.night, job.job), time.monotonic()
-    looked_s = told_s
 
     def tell(_job: Job) -> None:
-        nonlocal told_s, looked_s
-        if time.monotonic() - looked_s >= LOOK_FOR_BUGS_EVERY_S:
-            replay_later_bugs()
-            looked_s = time.monotonic()
+        nonlocal told_s
         if time.monotonic() - told_s >= every_s:
             note(_progress_of(patiently(report)))
             told_s = time.monotonic()
 
-    ended = follow(client, job, tell)
-    if _takes_more_replays(ended) and ended.night and ended.night.undecided:
-        replay_later_bugs()
+    follow(client, job, tell)
     return patiently(report)
+
+
+def _where(job: Job) -> str:
+    return f"The night is job {job.job}: {_address()}/jobs/{job.job}"
 
 
 def _progress_of(report: "NightReport") -> str:
@@ -236,17 +184,17 @@ def _page_of(bug: Bug) -> str:
     return f"{_address()}/bugs/{bug.bug}"
 
 
-def _describe(
-    report: "NightReport", verdict: JobVerdict, rechecks: list["Recheck"], origins: list["Origin"]
-) -> str:
+def _describe(report: "NightReport", verdict: JobVerdict) -> str:
     from winnow.farm.nights.complaints import remarks_on
 
     page = f"What it covered: {_address()}/jobs/{report.job.job}"
     lines = [verdict.headline, *remarks_on(report), page]
     for bug, times in report.bugs:
         lines += ["", describe_bug(bug), f"  {times:,} tonight. {_page_of(bug)}"]
-        lines += [f"  Bisected: {each.reason}." for each in origins if each.bug == bug.bug]
-    if rechecks:
+        lines += [f"  Bisected: {each.reason}." for each in report.bisected if each.bug == bug.bug]
+    if report.job.checks and report.job.checks.phase == "bisecting":
+        lines += ["", "The farm goes on bisecting new bugs. `winnow bugs BUG` shows the outcome."]
+    if rechecks := report.known:
         findings = Counter(each.finding.replace("-", " ") for each in rechecks)
         told = ", ".join(f"{times} {finding}" for finding, times in sorted(findings.items()))
         lines += ["", f"{counted(len(rechecks), 'known bug')} replayed: {told}."]

@@ -7,6 +7,7 @@ import logging
 import os
 import socket
 import sys
+import uuid
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -19,6 +20,7 @@ from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import GuardedProtocol
 from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.messages import new_session
+from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.runtime import expiry, service
@@ -85,7 +87,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             config.access,
             config.serves_only_its_owner,
         )
-        settings = uvicorn.Config(
+        settings = partial(
+            uvicorn.Config,
             app,
             http=GuardedProtocol,
             lifespan="off",
@@ -94,8 +97,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             access_log=False,
             server_header=False,
             timeout_keep_alive=30,
-            ssl_certfile=pem,
         )
+        for_children, unix_socket = socket.socket(socket.AF_UNIX), f"winnow-{uuid.uuid4().hex}"
+        for_children.bind(f"\0{unix_socket}")
         logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
         gc.freeze()
         gc.set_threshold(COLLECT_EVERY)
@@ -104,7 +108,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             storage.keep_trying_the_blobs(),
             app.state.context.keep_watch(),
             coordinator.roster.keep(storage.bus, app.state.context.tokens),
-            _Server(settings).serve([listener]),
+            _Server(settings(ssl_certfile=pem)).serve([listener]),
+            _Server(settings()).serve([for_children]),
+            Checkers(coordinator, app.state.context.tokens, unix_socket).keep(),
             _start_afresh_if_replaced(storage.ledger),
             _stop_if_outdated(storage.ledger),
             _keep_archiving(coordinator),

@@ -149,6 +149,10 @@ class Coordinator:
         """The coordinators that have been heard lately."""
         return self.peers.present(_now_s())
 
+    def looks_after(self, night_id: str) -> bool:
+        is_informed = self.is_current and self.peers.has_settled(_now_s())
+        return is_informed and self._night_duties.is_home_of(night_id)
+
     def plan_in_threads(self) -> None:
         """Keeps a search that is slow to choose its replays from holding up everything else."""
         wake = partial(asyncio.get_running_loop().call_soon_threadsafe, self._has_calls.set)

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from winnow.farm.bugs.records import Bug, StoredBuild
+from winnow.farm.bugs.records import MAX_SUSPECTS, Bug, Id, StoredBuild
 from winnow.farm.config import TokenRight
 from winnow.farm.model.jobs import Job, JobVerdict, NightTerms
 from winnow.farm.model.teams import DEFAULT_TEAM, TeamName, Weight
@@ -13,6 +13,7 @@ from winnow.farm.storage.access.interface import StoreHealth
 from winnow.night.coverage import Coverage
 from winnow.replay.attempt import Attempt
 from winnow.trace.outcome import OutcomeTally
+from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -76,6 +77,59 @@ class NightRequest(Struct, frozen=True, forbid_unknown_fields=True):
     events: Annotated[int, Meta(ge=0, le=10**9)] = 200_000  # of one run, at most
     count: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # of runs, at most
     terms: NightTerms = NightTerms()
+    # The build then becomes the current one. Known bugs are replayed on it, and new ones bisected.
+    with_checks: bool = False
+
+
+Finding = Literal["gone", "back", "still-there", "still-fixed", "inconclusive"]
+LONGEST_REASON = 4000
+_Reason = Annotated[str, Meta(max_length=LONGEST_REASON)]
+
+
+class Recheck(Struct, frozen=True):
+    """What the replays of a known bug have shown of a night's build."""
+
+    bug: Bug
+    finding: Finding
+    reason: str
+    parts: tuple[str, ...] = ()  # those of the bug's that were replayed
+
+
+class ReplayedBug(Struct, frozen=True, forbid_unknown_fields=True):
+    """The same as it is stored. A bug of another controller has no finding."""
+
+    bug: Id
+    finding: Finding | None
+    reason: _Reason
+    parts: Annotated[tuple[Id, ...], Meta(max_length=5000)]
+
+
+class Origin(Struct, frozen=True, forbid_unknown_fields=True):
+    """The outcome of bisecting one bug: the builds that may have brought it in."""
+
+    bug: Id
+    # One of these brought it in. It is empty if that could not be told.
+    suspects: Annotated[list[Build], Meta(max_length=MAX_SUSPECTS)]
+    reason: _Reason
+
+
+class CheckOutcome(Struct, frozen=True, forbid_unknown_fields=True):
+    replayed: ReplayedBug | None = None
+    origin: Origin | None = None
+
+
+class DueReplay(Struct, frozen=True):
+    bug: Bug
+    may_record: bool  # whether its outcome may change the bug's state
+
+
+class DueChecks(Struct, frozen=True):
+    build: StoredBuild
+    replays: list[DueReplay]
+    bisections: list[Bug]
+    left_s: float  # for the replays
+    began_unix_s: float  # when the night was stored
+    is_repeated: bool  # they were asked for again, after the night's end
 
 
 class NightReport(Struct, frozen=True):
@@ -97,6 +151,8 @@ class NightReport(Struct, frozen=True):
     judged_s: float = 0.0  # the part of that which went to runs that were judged
     faults: tuple[str, ...] = ()  # a few traces that show the build at fault
     verdict: JobVerdict | None = None  # None while it is open
+    known: list[Recheck] = []
+    bisected: list[Origin] = []
 
     @property
     def terms(self) -> NightTerms:

@@ -105,7 +105,7 @@ LONGEST_UNTOLD, MOST_UNTOLD = 300, 100
 
 
 class NightTerms(Struct, frozen=True):
-    """What a night's verdict rests on besides its own runs, as its client has said."""
+    """What a night's verdict rests on besides its own runs."""
 
     fail_on: Literal["any", "new"] = "any"
     # The topologies that the user chose, each of which must have judged runs.
@@ -115,12 +115,14 @@ class NightTerms(Struct, frozen=True):
     untold: Annotated[
         dict[_Name, Annotated[str, Meta(max_length=LONGEST_UNTOLD)]], Meta(max_length=MOST_UNTOLD)
     ] = {}
+    in_doubt: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()  # those beyond that limit
     # The `Bug.parts` of those whose replays were clean.
     absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
     baseline: _Name = ""  # the ended night against which bugs are new, if the user has named one
+    commit: _Name = ""  # of the folder that the build came from, whatever its label is
 
     def with_replays_of(self, later: "NightTerms") -> "NightTerms":
-        """Adds what a repeated request has found out. That takes back nothing that was shown."""
+        """Adds what further replays have found out. That takes back nothing that was shown."""
         present, absent = {*self.present, *later.present}, {*self.absent, *later.absent}
         doubts = (later.untold | self.untold).items()
         untold = [(bug, why) for bug, why in doubts if bug not in present and bug not in absent]
@@ -137,6 +139,23 @@ class Baseline(Struct, frozen=True):
 
     unix_s: float
     bugs: tuple[str, ...]
+
+
+# No check of a night lasts longer than this, in case the build hangs.
+CHECK_WITHIN_S = 1200.0
+
+
+class Checks(Struct, frozen=True):
+    """How far a night is with its replays of known bugs and its bisections (nights/checks.py)."""
+
+    build: str  # the blob of its Target
+    until_unix_s: float  # when this phase ends at the latest
+    # The verdict waits for them at first. Once it is given, only bisections may still go on.
+    phase: Literal["awaited", "bisecting", "over"] = "awaited"
+    is_repeated: bool = False  # they were asked for again, after the night's end
+    was_fixed: dict[str, bool] = {}  # for each bug that was to be replayed at that request
+    covered: tuple[str, ...] = ()  # the `Bug.parts` that have been replayed since
+    bisected: tuple[str, ...] = ()
 
 
 Span = tuple[float, float]  # from one time of the farm's clock to another
@@ -196,6 +215,7 @@ class Night(Struct, frozen=True, kw_only=True):
     failures: int = 0  # its failing traces
     faulty_runs: int = 0  # in which the build did not start or finish; they are not among `runs`
     terms: NightTerms = NightTerms()
+    checks: Checks | None = None  # if its request asked for them
     baseline: Baseline | None = None  # an earlier release stored none
     bugs: tuple[str, ...] | None = None  # those that its build had, by its latest verdict
     # The open bugs of its project that no replay had decided at its end, or its last request.
@@ -332,6 +352,15 @@ class Job(Struct, frozen=True, kw_only=True):
         return self.state in OPEN_STATES
 
     @property
+    def checks(self) -> Checks | None:
+        return self.night.checks if self.night else None
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether it has ended, and is no night that is about to be judged anew."""
+        return not (self.is_open or (self.checks and self.checks.phase == "awaited"))
+
+    @property
     def is_active(self) -> bool:
         """Whether the job has not ended and can use workers now.
 
@@ -388,6 +417,9 @@ class Job(Struct, frozen=True, kw_only=True):
     def with_night(self, **changes: Any) -> "Job":
         assert self.night is not None
         return replace(self, night=replace(self.night, **changes))
+
+    def with_checks(self, **changes: Any) -> "Job":
+        return self.with_night(checks=replace(self.checks, **changes)) if self.checks else self
 
     def cancelled(self, by: str, now_unix_s: float) -> "Job":
         """This job's record once a user has ended it. One that has ended stays as it is."""

@@ -13,10 +13,9 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from winnow.farm.bugs.records import COMMIT, Bug
+from winnow.farm.bugs.records import Bug
 from winnow.farm.model.jobs import Baseline, Job
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import Build
 
 
 def baseline_for(night: Job, earlier: Sequence[Job], named: str, bugs: Sequence[Bug]) -> Baseline:
@@ -33,7 +32,7 @@ def baseline_for(night: Job, earlier: Sequence[Job], named: str, bugs: Sequence[
             )
         return _left_by(meant[0], bugs)
     for other in own:
-        if _are_one_version(other.build, night.build):
+        if _may_be_one_version(other, night):
             return baseline_of(other, bugs)
     # A night that is still open, or was cut short, has told nobody of its bugs.
     if done := [each for each in own if each.state == "done"]:
@@ -80,10 +79,12 @@ def _left_by(night: Job, bugs: Sequence[Bug]) -> Baseline:
     return Baseline(night.ended_unix_s or 0.0, tuple(sorted(known.difference(closed))))
 
 
-def _are_one_version(one: Build | None, other: Build | None) -> bool:
-    """A commit that is built again may get another digest."""
-    if one is None or other is None:
+def _may_be_one_version(one: Job, other: Job) -> bool:
+    """A version that is built again may get another digest. So only another label or another commit
+    shows that a night is no retry.
+    """
+    if one.build is None or other.build is None:
         return False
-    return one.digest == other.digest or (
-        one.label == other.label and COMMIT.fullmatch(one.label) is not None
-    )
+    commits = {each.night.terms.commit for each in (one, other) if each.night} - {""}
+    is_named_alike = one.build.label == other.build.label and len(commits) < 2
+    return is_named_alike or one.build.digest == other.build.digest

@@ -31,7 +31,7 @@ async def book_of(job: Job, blobs: Blobs) -> Book:
         return await asyncio.to_thread(unpack, await blobs.get(job.night.book), Book)
     except (NoSuchBlobError, DamagedError, BadInputError) as error:
         logger.warning("a night's totals are lost, and start again from zero: %s", error)
-        return Book.opened(list(job.night.plans))
+        return Book.opened(list(job.night.plans), asked=len(job.night.terms.asked) or 1)
 
 
 def settlement_of(job: Job, sorter: Sorter) -> Settlement:

@@ -18,7 +18,7 @@ from winnow.trace.words import counted
 
 # A night may wait for workers, stores or coordinators for this part of its time. A short one gets
 # some seconds more, since its workers take a moment to begin.
-_MOST_IDLE_SHARE, _SLACK_S = 0.25, 15.0
+_MOST_IDLE_SHARE, SLACK_S = 0.25, 15.0
 ALLOWED_LOST_SHARE = 0.15
 
 
@@ -96,9 +96,9 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
         if runs < night.most_campaigns:
             yield f"Only {runs:,} of its {night.most_campaigns:,} runs came to a verdict."
         return
-    if report.idle_s > _MOST_IDLE_SHARE * planned_s + _SLACK_S:
+    if report.idle_s > _MOST_IDLE_SHARE * planned_s + SLACK_S:
         yield f"No worker reported any work for {report.idle_s:,.0f} of its {planned_s:,.0f} s."
-    if report.spent_s > 2 * report.judged_s + _SLACK_S:
+    if report.spent_s > 2 * report.judged_s + SLACK_S:
         yield (
             f"Most of the workers' time went unreported: judged runs cover only "
             f"{report.judged_s:,.0f} of the {report.spent_s:,.0f} s that they spent on fuzzing."

@@ -62,11 +62,13 @@ class NightDuties:
         if self._confirmations.due and self._farm.is_current:
             await self._farm.spawn(self._confirmations.settle())
 
+    def is_home_of(self, night_id: str) -> bool:
+        present = self.homes.candidates(night_id, self._farm.present())
+        return bool(present) and home_of(night_id, present) == self._farm.session
+
     async def _tend_if_ours(self, night_id: str, due: dict[str, bool]) -> None:
         farm = self._farm
-        present = self.homes.candidates(night_id, farm.present())
-        is_ours = present and home_of(night_id, present) == farm.session
-        if farm.is_current and night_id in due and (is_ours or due[night_id]):
+        if farm.is_current and night_id in due and (self.is_home_of(night_id) or due[night_id]):
             await farm.spawn(self._tend(night_id))
         elif night_id in self._sortings:
             self._sortings.pop(night_id).close()

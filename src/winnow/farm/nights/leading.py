@@ -26,11 +26,13 @@ from operator import attrgetter
 import msgspec
 from msgspec.structs import replace
 
+from winnow.farm.bugs.records import StoredBuild
 from winnow.farm.bugs.service import Triage
 from winnow.farm.intake.desk import KeyInUseError
-from winnow.farm.intake.shapes import NightReport, NightRequest
+from winnow.farm.intake.shapes import CheckOutcome, NightReport, NightRequest
 from winnow.farm.model.jobs import (
     CAMPAIGNS,
+    CHECK_WITHIN_S,
     NIGHT_IS_OVER,
     NIGHTS,
     OPEN_STATES,
@@ -48,6 +50,8 @@ from winnow.farm.model.jobs import (
 from winnow.farm.model.teams import USUAL_COMMISSION, Commission
 from winnow.farm.nights.baseline import baseline_for, ids_of
 from winnow.farm.nights.books import Draft, book_of, name_of_book
+from winnow.farm.nights.checks import CheckAccounts
+from winnow.farm.nights.due_checks import as_of_the_request, terms_of
 from winnow.farm.nights.report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
@@ -96,6 +100,8 @@ class Nights:
         """
         self.open: set[str] = set()  # the nights that have not ended, and share the workers
         self.timed: set[str] = set()  # those of them that lease workers
+        self.checking: set[str] = set()  # the nights, open or not, whose checks are not over
+        self.checks = CheckAccounts(storage.ledger, catalog, triage)
         self.revoked: Collection[str] = ()  # machines
         self._storage = storage
         self._catalog = catalog
@@ -117,7 +123,8 @@ class Nights:
         """The nights that need looking after, and whether that is due even away from their home."""
         with_runs = (it for it in self._open_parts if self._open_in(it, "campaign"))
         unfinished = {night: from_s <= _now_s() for night, from_s in self._unfinished.items()}
-        return dict.fromkeys(with_runs, False) | unfinished | dict.fromkeys(self.open, False)
+        at_home = dict.fromkeys((*with_runs, *self.checking), False)
+        return at_home | unfinished | dict.fromkeys(self.open, False)
 
     def log_of(self, night_id: str) -> NightLog:
         log = self._logs.pop(night_id, None)
@@ -179,6 +186,10 @@ class Nights:
 
     def _take_job(self, job: Job) -> None:
         ended = None
+        if job.checks and job.checks.phase != "over":
+            self.checking.add(job.job)
+        else:
+            self.checking.discard(job.job)
         if job.night and job.is_open:
             self.open.add(job.job)
             self.timed.update([job.job] if job.night.is_timed else [])
@@ -218,12 +229,14 @@ class Nights:
         now_unix_s: float,
         claiming: AbstractAsyncContextManager[None] | None = None,
         commission: Commission = USUAL_COMMISSION,
+        to_check: StoredBuild | None = None,
     ) -> Job:
         """Creates the job for a night of fuzzing.
 
         The same `key` returns the same job again, so that a request can safely be repeated. A new
         job is made only if the earlier one ended without a single run that passed or failed.
         `claiming` keeps the key from other kinds of request (see `Frontend.claiming`).
+        `to_check` is the night's build, if known bugs are to be replayed on it.
         """
         target, blobs = wanted.target, self._storage.blobs
         packed = {
@@ -241,14 +254,14 @@ class Nights:
                 for name, earlier in job.night.plans.items() if job.night else ():
                     if await holds_the_same(blobs, earlier, packed.get(name, b""), CampaignPlan):
                         plans[name] = earlier
-                return await self._judge_again(_if_it_is(wanted, plans, job), wanted.terms)
+                return await self._rejoin(_if_it_is(wanted, plans, job), wanted.terms, to_check)
         kinds = [  # of each topology, since this refuses one on which no fault is possible
             await asyncio.to_thread(usable_weights, target, each)
             for each in wanted.topologies.values()
         ]
         for plan in packed.values():
             await blobs.put(plan)
-        book = Book.opened(list(plans), name_of_book(job_id))
+        book = Book.opened(list(plans), name_of_book(job_id), len(wanted.terms.asked) or 1)
         night = Night(
             plans=plans,
             seed=wanted.seed,
@@ -276,9 +289,46 @@ class Nights:
         )
         bugs = self._triage.of(job.team).sorter.bugs(0.0)
         baseline = baseline_for(job, [*self._catalog.nights()], wanted.terms.baseline, bugs)
-        job = self._with_terms(job.with_night(baseline=baseline), wanted.terms)
         async with claiming or nullcontext():
+            if to_check:
+                await self._triage.of(job.team).note_build(to_check, True, f"night {job_id}", by)
+                job = self.checks.asked_for(job, to_check.blob, is_repeated=False)
+            job = self._with_terms(job.with_night(baseline=baseline), wanted.terms)
             return _if_it_is(wanted, plans, await self._catalog.create(job))
+
+    async def _rejoin(self, job: Job, terms: NightTerms, to_check: StoredBuild | None) -> Job:
+        """An ended night is judged anew, once the bugs that are known by now have been replayed."""
+
+        def ask_again(latest: Job) -> Job:
+            if to_check is None or (latest.checks and not latest.is_settled):
+                return latest
+            asked = self.checks.asked_for(latest, to_check.blob, is_repeated=True)
+            return asked if asked.is_open or self.checks.due_replays(asked) else latest
+
+        job = await self._catalog.update(job.job, ask_again)
+        return await self._judge_again(job, terms) if job.is_open or job.is_settled else job
+
+    async def take_outcome(self, job: Job, outcome: CheckOutcome) -> Job:
+        """Saves the outcome of one of a night's checks, unless it comes too late to count."""
+        if job.checks is None:
+            raise NotFoundError(f"job {job.job} is not a night that replays known bugs")
+        is_awaited = outcome.replayed and not job.is_settled
+        found = is_awaited and outcome.replayed and as_of_the_request(outcome.replayed, job.checks)
+
+        def change(latest: Job) -> Job:
+            checks = latest.checks
+            assert checks is not None and latest.night is not None
+            if outcome.origin:
+                bisected = {*checks.bisected, outcome.origin.bug}
+                latest = latest.with_checks(bisected=tuple(sorted(bisected)))
+            if not found or latest.is_settled:
+                return latest
+            covered = tuple(sorted({*checks.covered, found.bug, *found.parts}))
+            return self._with_terms(latest.with_checks(covered=covered), terms_of(found))
+
+        if found or outcome.origin:
+            await self.checks.log(job, CheckOutcome(found or None, outcome.origin))
+        return await self._catalog.update(job.job, change)
 
     async def report(self, job: Job) -> NightReport:
         """What a night of fuzzing has tried and found so far. Call `Triage.refresh` first."""
@@ -313,7 +363,7 @@ class Nights:
         return job
 
     def _with_terms(self, job: Job, told: NightTerms) -> Job:
-        """Accounts for each open bug of the night's project, by what the client has told of its
+        """Accounts for each open bug of the night's project, by what has been told of its
         replays and what the farm knows of the build. Later changes to the list cannot hide these.
         """
         assert job.night is not None
@@ -326,10 +376,27 @@ class Nights:
         }
         terms = replace(job.night.terms, present=tuple({*job.night.terms.present} - split))
         terms = terms.with_replays_of(replace(told, present=(*told.present, *seen)))
+        # The record has room for only so many reasons, and each doubt must still count.
+        forgotten = {*job.night.terms.untold, *told.untold, *terms.in_doubt}
+        forgotten -= {*terms.untold, *terms.present, *terms.absent}
+        terms = replace(terms, in_doubt=tuple(sorted(forgotten)))
         return self._with_undecided(job.with_night(terms=terms))
 
     def _with_undecided(self, job: Job) -> Job:
-        return job.with_night(undecided=undecided_bugs(job, self._triage.of(job.team).sorter))
+        assert job.night is not None
+        terms, sorter = job.night.terms, self._triage.of(job.team).sorter
+        unreplayed = (each.bug for each in self.checks.due_replays(job) if not job.is_open)
+        owed = (bug.bug for bug in unreplayed if not {*terms.absent}.issuperset(bug.parts))
+        undecided = {*undecided_bugs(job, sorter), *owed, *terms.in_doubt}
+        return job.with_night(undecided=tuple(sorted(undecided)))
+
+    def _with_checks_given_up(self, job: Job) -> Job:
+        """No verdict waits for bisections, so those go on for a while after the night's end."""
+        may_find_more = self.checks.due_bisections(job) or self._open_in(job.job, "minimize")
+        if job.state != "done" or not may_find_more:
+            return job.with_checks(phase="over")
+        until_unix_s = self._storage.ledger.unix_s() + CHECK_WITHIN_S
+        return job.with_checks(phase="bisecting", until_unix_s=until_unix_s)
 
     async def _with_verdict(self, job: Job, book: Book | None = None) -> Job:
         """Every way of ending a night comes through here, so an ended night has a verdict."""
@@ -338,7 +405,7 @@ class Nights:
         if job.is_open:
             return job
         if not job.verdict:
-            job = self._with_undecided(job)
+            job = self._with_checks_given_up(self._with_undecided(job))
         is_late = night.awaits_sorting or (job.verdict and failures != night.judged_failures)
         # One more failure cannot acquit a night, even if its bugs have been muted since.
         has_failed = job.verdict and job.verdict.name == "failed" and not night.awaits_sorting
@@ -402,12 +469,7 @@ class Nights:
             job = await self._take_reports(job, gone)
         assert job.night is not None
         if not job.is_open:
-            await self._cancel(self._open_in(night_id, "campaign"), OPEN_STATES, now_unix_s)
-            has_more = job.night.judged_failures != self._catalog.count_failures_in(job)
-            is_sorted = job.night.awaits_sorting and not self._open_in(night_id, "minimize")
-            is_doubted = job.unheard_run and job.verdict and job.verdict.name == "passed"
-            if job.verdict and (has_more or is_sorted or is_doubted):
-                await self._judge_again(job)
+            await self._tend_ended(job, now_unix_s)
             return
         night, draft = job.night, await self._draft_of(job)
         draft.book.workers, sorter = workers, self._triage.of(job.team).sorter
@@ -435,8 +497,10 @@ class Nights:
             # A shift that is stopped reports at once, while its last trace may be on its way.
             if now_unix_s >= night.fuzz_until_unix_s and self._lacks_failures(job, draft.book):
                 is_behind = True
+            is_behind |= not is_fuzzing and bool(self.checks.due_replays(job))
             is_late = is_overdue if campaigns or is_behind else now_unix_s > night.until_unix_s
-            if is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
+            is_at_work = is_fuzzing or campaigns or unsettled or is_behind
+            if is_late or not (is_at_work or self.checks.due_bisections(job)):
                 await self._save(job, draft, now_unix_s, *_ending(draft.book, unsettled))
                 return
             due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
@@ -451,6 +515,32 @@ class Nights:
             await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
             raise
         await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
+
+    async def _tend_ended(self, job: Job, now_unix_s: float) -> None:
+        await self._cancel(self._open_in(job.job, "campaign"), OPEN_STATES, now_unix_s)
+        job = await self._tend_late_checks(job, now_unix_s)
+        assert job.night is not None
+        has_more = job.night.judged_failures != self._catalog.count_failures_in(job)
+        is_sorted = job.night.awaits_sorting and not self._open_in(job.job, "minimize")
+        is_doubted = job.unheard_run and job.verdict and job.verdict.name == "passed"
+        if job.verdict and (has_more or is_sorted or is_doubted):
+            await self._judge_again(job)
+
+    async def _tend_late_checks(self, job: Job, now_unix_s: float) -> Job:
+        """Ends an ended night's checks once they are done, or their time is up."""
+        if (checks := job.checks) is None:
+            return job
+        may_find_more = checks.phase == "bisecting" and self._open_in(job.job, "minimize")
+        is_late = now_unix_s > checks.until_unix_s + LAST_CALL_S
+        if checks.phase != "over" and (is_late or not (may_find_more or self.checks.are_due(job))):
+            over = job.with_checks(phase="over")
+            if checks.phase == "awaited":
+                judged = await self._with_verdict(self._with_terms(job, NightTerms()))
+                over = judged.with_checks(phase="over")
+            job = await self._catalog.update(job.job, partial(_swapped, job, over))
+        if job.checks and job.checks.phase == "over":
+            await self._cancel(self.checks.open_replays(job), OPEN_STATES, now_unix_s)
+        return job
 
     async def _take_reports(self, job: Job, gone: Collection[str]) -> Job:
         """Brings the record up to date with the leases' reports, and with the count of packs.
@@ -597,10 +687,8 @@ class Nights:
         ]
         await asyncio.gather(*map(self._catalog.create, shifts))
 
-    async def _cancel(
-        self, campaigns: list[Job], states: Container[str], now_unix_s: float
-    ) -> None:
-        """Cancels those of the campaigns that are still in one of these states."""
+    async def _cancel(self, jobs: list[Job], states: Container[str], now_unix_s: float) -> None:
+        """Cancels those of the jobs that are still in one of these states."""
 
         def change(job: Job) -> Job:
             if job.state not in states:
@@ -609,8 +697,8 @@ class Nights:
                 job, state="cancelled", reason=NIGHT_IS_OVER, owner=None, ended_unix_s=now_unix_s
             )
 
-        for start in range(0, len(campaigns), START_AT_ONCE):
-            some = campaigns[start : start + START_AT_ONCE]
+        for start in range(0, len(jobs), START_AT_ONCE):
+            some = jobs[start : start + START_AT_ONCE]
             await asyncio.gather(*(self._catalog.update(job.job, change) for job in some))
 
 

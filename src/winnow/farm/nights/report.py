@@ -13,8 +13,9 @@ from winnow.farm.bugs.service import Triage
 from winnow.farm.bugs.sorting import Sorter
 from winnow.farm.intake.shapes import NightReport
 from winnow.farm.model.blame import weighed
-from winnow.farm.model.jobs import Job, LeaseAccount, Span
+from winnow.farm.model.jobs import Job, LeaseAccount
 from winnow.farm.nights.baseline import as_news, baseline_of
+from winnow.farm.nights.complaints import SLACK_S
 from winnow.farm.nights.verdict import judge_night
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.night_accounts import (
@@ -63,7 +64,10 @@ def report_on(
     judged_s = (
         account.judged_s if account.outcomes.total else coverage.fuzzing_s * bool(coverage.runs)
     )
-    at_work = merged([*account.spans, *without(spans_of(searches), account.stalls)])
+    idle_s = _idle_s(job, account, searches)
+    if idle_s > SLACK_S and job.checks:  # on a small farm, known bugs may have had all workers
+        replays = catalog.jobs(submitted_by=f"night {job.job}", kind="replay")
+        idle_s = _idle_s(job, account, [*searches, *replays])
     lost = sum(it.outcomes.runs.get(Reason.WORKER_LOST, 0) for it in job.night.leases.values())
     report = NightReport(
         job,
@@ -85,7 +89,7 @@ def report_on(
             counted_failures - catalog.count_failures_in(job),
             sum(map(catalog.lacks_a_finding, [job, *runs])),
         ),
-        idle_s=_idle_s(job.submitted_unix_s, job.night.fuzz_until_unix_s, at_work),
+        idle_s=idle_s,
         outcomes=outcomes,
         spent_s=round(spent_s, 1),
         judged_s=round(min(judged_s, spent_s), 1),
@@ -203,9 +207,11 @@ def _outcomes_of(account: LeaseAccount, coverage: Coverage, tally: RunTally) -> 
     return weighed(outcomes, account.blame)
 
 
-def _idle_s(start_unix_s: float, end_unix_s: float, spans: Iterable[Span]) -> float:
-    """How much of the time between these two lies in none of the spans."""
-    idle_s, busy_unix_s = 0.0, start_unix_s
+def _idle_s(night: Job, account: LeaseAccount, jobs: Iterable[Job]) -> float:
+    """In how much of its time for fuzzing no worker was at work, on that or on these jobs."""
+    assert night.night is not None
+    spans = merged([*account.spans, *without(spans_of(jobs), account.stalls)])
+    idle_s, busy_unix_s, end_unix_s = 0.0, night.submitted_unix_s, night.night.fuzz_until_unix_s
     for began_unix_s, ended_unix_s in [*sorted(spans), (end_unix_s, end_unix_s)]:
         idle_s += max(min(began_unix_s, end_unix_s) - busy_unix_s, 0)
         busy_unix_s = max(busy_unix_s, ended_unix_s)

@@ -1,4 +1,4 @@
-"""What `winnow night` does besides fuzzing: it replays known bugs first, and bisects new ones last.
+"""Makes a night's checks: it replays known bugs on the night's build, and bisects new ones.
 
     a bug that is     the check of a fix finds it    and then
     open or muted     still there                    it is noted as seen in this build
@@ -9,24 +9,31 @@
 Failures that have joined a fixed bug since its last check are replayed too, once. So are the
 unsorted duplicates whose replays that check owes (leftovers.py).
 
-Every job has an idempotency key that is made from the command's own, so the same command run again
-finds its replays already made. Such a command closes a bug only if no newer build has shown it.
+The farm says which checks are due (nights/due_checks.py). Every job has an idempotency key that is
+made from the night's id, so whoever carries on finds the replays that were made already.
 """
 
-import math
+import logging
 import time
-from collections.abc import Callable, Sequence
-from itertools import count, takewhile
-from multiprocessing.pool import ThreadPool
-from typing import Literal, TypeVar
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import partial
+from typing import TypeVar
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.bugs.records import Bug, BugDetail, FixCheck, StoredBuild
 from winnow.farm.client import Client, FarmError, TokenError
-from winnow.farm.model.jobs import Job, night_id_for
-from winnow.farm.model.teams import within
+from winnow.farm.intake.shapes import (
+    LONGEST_REASON,
+    CheckOutcome,
+    DueChecks,
+    DueReplay,
+    Origin,
+    Recheck,
+    ReplayedBug,
+)
+from winnow.farm.model.jobs import CHECK_WITHIN_S
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import (
@@ -46,13 +53,16 @@ from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.fixes.reports import FixReport, Verdict
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import Build
+from winnow.trace.targets.build import decode_build
 from winnow.trace.targets.projects import is_one_project
 from winnow.trace.targets.target import Target
+
+logger = logging.getLogger(__name__)
 
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
 BUGS_AT_ONCE = 32
 RETRY_S = 5.0
+LOOK_EVERY_S = 2.0  # for checks that have fallen due
 # A bisection's answer is checked on so many builds before the good one, with so many replays each.
 _LOOKED_BEHIND = 5
 _QUICK_REPLAYS = 5
@@ -60,112 +70,82 @@ _QUICK_REPLAYS = 5
 Answer = TypeVar("Answer")
 
 
-class Recheck(Struct, frozen=True):
-    bug: Bug  # as it is afterwards
-    finding: Literal["gone", "back", "still-there", "still-fixed", "inconclusive"]
-    reason: str
-    parts: tuple[str, ...] = ()  # those of the bug's that were replayed
+def make_checks(client: Client, night: str) -> None:
+    """Makes the checks that the night needs, and tells the farm of each, until none is left."""
+    due = _insist(partial(client.due_checks, night))
+    target = decode_build(_insist(partial(client.fetch, due.build.blob)))
+    known = KnownBugs(client, target, f"night {night}", due)
+    under_way: dict[tuple[str, str], Future[None]] = {}
 
+    def check(make: Callable[[], CheckOutcome]) -> None:
+        _insist(partial(client.note_outcome, night, _insist(make)))
 
-class Origin(Struct, frozen=True):
-    """The outcome of bisecting one bug: the builds that may have brought it in."""
-
-    bug: str
-    suspects: list[Build]  # one of these brought it in; empty if that could not be told
-    reason: str
+    with ThreadPoolExecutor(BUGS_AT_ONCE) as threads:
+        while True:
+            now_s = time.monotonic()
+            replay = partial(known.replay, deadline_s=now_s + min(due.left_s, CHECK_WITHIN_S))
+            bisect = partial(known.bisect, deadline_s=now_s + CHECK_WITHIN_S)
+            wanted = {("replay", each.bug.bug): partial(replay, each) for each in due.replays}
+            wanted |= {("bisect", bug.bug): partial(bisect, bug) for bug in due.bisections}
+            for name in (name for name in wanted if name not in under_way):
+                under_way[name] = threads.submit(check, wanted[name])
+            if not under_way:
+                return
+            done, _ = wait(under_way.values(), LOOK_EVERY_S, FIRST_COMPLETED)
+            for each in done:
+                each.result()
+            under_way = {name: each for name, each in under_way.items() if each not in done}
+            due = _insist(partial(client.due_checks, night))
 
 
 class KnownBugs:
-    def __init__(self, client: Client, target: Target, key: str, night: Job | None = None) -> None:
-        """Uploads the controller `target` to the farm, and marks it as the current build.
+    def __init__(self, client: Client, target: Target, key: str, due: DueChecks) -> None:
+        """If the night has ended and is asked for again, the user may have gone back to its build.
 
-        `night` is the job of an earlier run of this command. If that is still open, this one only
-        carries on. If it has ended, the user may have gone back to its build, which becomes the
-        current one again only if a fixed bug is found in it.
+        That becomes the current one again only if a fixed bug is found in it, and closes a bug only
+        if no newer build has shown that.
         """
         self._client = client
         self._target = target
         self._key = key
-        self._is_repeated = night is not None
-        self._has_begun = night is not None and night.is_open
-        self._began_unix_s = night.submitted_unix_s if night else math.inf
-        self._stored = client.store_build(target, "replays" if self._is_repeated else "night")
-        self._handled: set[str] = set()  # the parts of bugs
+        self._is_repeated = due.is_repeated
+        self._began_unix_s = due.began_unix_s
+        self._stored = due.build
 
-    def recheck(self, deadline_s: float) -> list[Recheck]:
-        """Replays every known bug of this controller on the new build, and records which are fixed
-        or back.
-
-        It also replays those that this controller has had under its former names, or under any
-        other while this name has no bug. It records nothing of them, since it may be a branch's.
-
-        A later call replays only the bugs that were listed, merged or reopened since. It records
-        nothing either: they may come from a newer build, and this one must not pass for their fix.
-        """
-
-        def recheck(bug: Bug) -> Recheck | None:
+    def replay(self, due: DueReplay, deadline_s: float) -> CheckOutcome:
+        """Replays a known bug on the night's build, and records whether it is fixed or back."""
+        bug, site = due.bug, self._site(due.bug, deadline_s)
+        try:
             is_own = bug.is_of(self._stored.target)
-            try:
-                found = (self._recheck if is_own else self._try)(bug, self._site(bug, deadline_s))
-            except BadInputError as error:  # such as a trace that is gone
-                found = Recheck(bug, "inconclusive", str(error))
-            # The check itself may have split roads off. Any that came meanwhile it has not covered.
-            covered = found.bug if found and found.bug.shapes < bug.shapes else bug
-            return found and replace(found, parts=covered.parts)
+            found = self._recheck(bug, site, due.may_record) if is_own else self._try(bug, site)
+        except FarmError:
+            raise
+        except Exception as error:
+            found = Recheck(bug, "inconclusive", _reason_of(error))
+        if found is None:
+            return CheckOutcome(ReplayedBug(bug.bug, None, "", bug.parts))
+        # The check itself may have split roads off. Any that came meanwhile it has not covered.
+        covered = found.bug if found.bug.shapes < bug.shapes else bug
+        reason = found.reason[:LONGEST_REASON]
+        return CheckOutcome(ReplayedBug(bug.bug, found.finding, reason, covered.parts))
 
-        # A check may split a bug, and others may be listed while it runs.
-        rechecks, handled = list[Recheck](), {*self._handled}
-        while unhandled := [it for it in self._bugs() if not handled.issuperset(it.parts)]:
-            due = [bug for bug in unhandled if not self._is_known_in_it(bug)]
-            rechecks += (made := [*filter(None, _for_each(due, recheck, deadline_s))])
-            covered = {each.parts[0]: each.parts for each in made}
-            handled.update(part for bug in unhandled for part in covered.get(bug.bug, bug.parts))
-        self._handled, self._has_begun = handled, True
-        return rechecks
-
-    def _bugs(self) -> list[Bug]:
-        name = self._stored.target
-        listed = [bug for bug in self._client.bugs().bugs if bug.state != "unsorted"]
-        own = [bug for bug in listed if bug.is_of(name)]
-        others = [bug for bug in listed if not bug.is_of(name) and bug.state != "muted"]
-        return [*own, *(self._of_former_names(others) if own and others else others)]
-
-    def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
-        """Finds which stored build brought in each bug that was first seen in this build."""
-        builds = builds_up_to(self._client, self._stored.target, self._stored)
-
-        def origin_of(bug: Bug) -> Origin:
-            site = self._site(bug, deadline_s)
-            try:
-                return bisect_stored(self._client, bug, builds, site, Assurance(), self._key)[0]
-            except BadInputError as error:
-                return Origin(bug.bug, [], str(error))
-
-        new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
-        return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
-
-    def _is_known_in_it(self, bug: Bug) -> bool:
-        """Whether this is an open bug of this controller that was last seen in this build."""
-        is_seen = bug.state != "fixed" and bug.last_build == self._stored.build
-        return is_seen and bug.is_of(self._stored.target)
+    def bisect(self, bug: Bug, deadline_s: float) -> CheckOutcome:
+        """Finds which stored build brought the bug in."""
+        client, site = self._client, self._site(bug, deadline_s)
+        try:
+            builds = builds_up_to(client, self._stored.target, self._stored)
+            origin, _ = bisect_stored(client, bug, builds, site, Assurance(), self._key)
+        except FarmError:
+            raise
+        except Exception as error:
+            origin = Origin(bug.bug, [], _reason_of(error))
+        return CheckOutcome(origin=replace(origin, reason=origin.reason[:LONGEST_REASON]))
 
     def _is_only_in_older_builds(self, bug: Bug) -> bool:
         """A later bug may be a newer build's, though that was fuzzed first, before its merge."""
         older = builds_up_to(self._client, self._stored.target, self._stored)
         is_older = any(each.build == bug.last_build for each in older)
         return is_older and bug.first_unix_s < self._began_unix_s
-
-    def _of_former_names(self, bugs: Sequence[Bug]) -> list[Bug]:
-        """Those that are older than this name's first night, if their name has had no night since.
-
-        One that has is of a living branch, whose own nights look after its bugs.
-        """
-        jobs = self._client.jobs(kind="night", own_team="true")
-        nights = [(job.submitted_unix_s, job.target) for job in jobs]
-        own = (at_unix_s for at_unix_s, name in nights if name == self._stored.target)
-        since_unix_s = min(own, default=math.inf)
-        living = {name for at_unix_s, name in nights if at_unix_s > since_unix_s}
-        return [bug for bug in bugs if bug.target not in living and bug.first_unix_s < since_unix_s]
 
     def _try(self, bug: Bug, site: FarmReplays) -> Recheck | None:
         """Replays a bug that is filed under another name, if it concerns this target."""
@@ -174,7 +154,7 @@ class KnownBugs:
             recorded = result.cover.header.target
             if is_one_project(recorded, self._target):
                 # A variant, such as one with more replicas, need not fit the trace.
-                return None if misfit(recorded, self._target) else self._recheck(bug, site)
+                return None if misfit(recorded, self._target) else self._recheck(bug, site, False)
             if may_have(self._target, result):
                 both = traces_of_bug(self._client, bug, with_original=True, other_shapes=0)
                 if report := report_if_shown(TracesOfBug(both).found, self._target, site):
@@ -184,7 +164,7 @@ class KnownBugs:
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
 
-    def _recheck(self, listed_bug: Bug, site: FarmReplays) -> Recheck:
+    def _recheck(self, listed_bug: Bug, site: FarmReplays, is_recorded: bool) -> Recheck:
         bug, was_fixed = listed_bug.as_noted(), listed_bug.state == "fixed"
         traces = traces_of_bug(
             self._client,
@@ -199,7 +179,7 @@ class KnownBugs:
                 self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
         verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
-        may_record = bug.is_of(self._stored.target) and not self._has_begun
+        may_record = is_recorded
         if may_record and self._is_repeated:
             if was_fixed and verdict == "still-there":
                 self._client.store_build(self._target, "night")
@@ -228,7 +208,7 @@ class KnownBugs:
                 if verdict == "fixed":
                     verdict, reason = error.verdict, str(error)
             if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
-                return self._recheck(self._client.bug(bug.bug).bug, site)
+                return self._recheck(self._client.bug(bug.bug).bug, site, is_recorded)
             reason = f"{reason}. {leftovers}".rstrip(". ")
         elif may_record and verdict == "still-there":
             judged = as_judged_in(report, self._target)
@@ -245,14 +225,6 @@ class KnownBugs:
             is_gone = bug.state == "fixed" or not may_record
             return Recheck(bug, "gone" if is_gone else "still-there", reason)
         return _still_open(bug, verdict, reason, was_fixed)
-
-
-def night_to_rejoin(client: Client, key: str) -> Job | None:
-    """The night that a request with this key would get, unless it would start a new one."""
-    nights = {job.job: job for job in client.jobs(kind="night", own_team="true")}
-    own_key = within(next((job.team for job in nights.values()), ""), key)
-    tries = takewhile(nights.__contains__, (night_id_for(own_key, each) for each in count()))
-    return next((nights[each] for each in tries if nights[each].may_be_rejoined), None)
 
 
 def _still_open(bug: Bug, verdict: Verdict, reason: str, was_fixed: bool) -> Recheck:
@@ -313,24 +285,23 @@ def bisect_stored(
     return Origin(bug.bug, suspects, f"brought in by {' or '.join(map(str, suspects))}"), found
 
 
-def _for_each(
-    bugs: Sequence[Bug], work: Callable[[Bug], Answer], deadline_s: float
-) -> list[Answer]:
-    def insist(bug: Bug) -> Answer:
-        """Does the work for one bug, and starts it again after any outage of the farm.
+def _reason_of(error: Exception) -> str:
+    """One bug's trace may be gone, or may trip Winnow up. The other bugs are still checked."""
+    if isinstance(error, BadInputError):
+        return str(error)
+    logger.error("a check has failed", exc_info=error)
+    return f"its check failed with {error!r} (the coordinator's log has more)"
 
-        Its requests have idempotency keys, so a new try picks up the jobs that the last one
-        started.
-        """
-        while time.monotonic() < deadline_s:
-            try:
-                return work(bug)
-            except TokenError:
-                raise
-            except FarmError:
-                time.sleep(RETRY_S)
-        return work(bug)
 
-    # This pool's threads are daemons, so Ctrl-C need not wait for the farm.
-    with ThreadPool(BUGS_AT_ONCE) as threads:
-        return threads.map(insist, bugs, chunksize=1)
+def _insist(work: Callable[[], Answer]) -> Answer:
+    """Starts the work again after any outage of the farm. Its requests have idempotency keys, so a
+    new try picks up the jobs that the last one started.
+    """
+    while True:
+        try:
+            return work()
+        except TokenError:
+            raise
+        except FarmError as error:
+            logger.warning("a night's checks must wait: %s", error)
+            time.sleep(RETRY_S)

@@ -11,7 +11,7 @@ import hashlib
 import hmac
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import msgspec
 from msgspec import Struct
@@ -129,6 +129,7 @@ class TokenBook:
         self.weights = {} if weights is None else weights
         teams = (DEFAULT_TEAM, *(holder.team for holder in self.holders()))
         self.weights |= dict.fromkeys(teams, DEFAULT_WEIGHT)
+        self._lent: dict[str, TokenHolder] = {}
         self._revoked: set[str] = set()
         self._finished_requests: set[str] = set()
         self._version = EMPTY
@@ -144,6 +145,18 @@ class TokenBook:
 
     def by_secret(self, secret: str) -> TokenHolder | None:
         return self._holders.get(digest_of(secret))
+
+    @contextlib.contextmanager
+    def lent(self, token: Token) -> Iterator[None]:
+        """Lets a child of this coordinator use the token in this block. No list shows it."""
+        holder = self._lent[digest_of(token.secret)] = holder_of(token)
+        try:
+            yield
+        finally:
+            del self._lent[holder.digest]
+
+    def borrower_of(self, secret: str) -> TokenHolder | None:
+        return self._lent.get(digest_of(secret))
 
     def is_revoked(self, secret_or_cookie: str) -> bool:
         return digest_of(secret_or_cookie) in self._revoked

@@ -78,13 +78,13 @@ def labelled(target: Target, path: Path, label: str | None) -> Target:
 
     If `label` is None, the git commit of the target's folder is used.
     """
-    label = _git_commit_of(path) if label is None else label
+    label = git_commit_of(path) if label is None else label
     if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
         raise BadInputError(f"a build's label is one line of at most {MAX_LABEL_LENGTH} characters")
     return replace(target, label=label)
 
 
-def _git_commit_of(path: Path) -> str:
+def git_commit_of(path: Path) -> str:
     """The commit that is checked out, as in "4f2a91c07b" or "4f2a91c07b-dirty". It is empty if the
     path is in no git repository, or git is not installed.
     """

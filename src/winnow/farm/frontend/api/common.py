@@ -76,6 +76,8 @@ class Context:
     ) -> TokenHolder | None:
         if self.tokens.is_revoked(secret):  # which is for good, so no quorum is needed to say so
             return None
+        if child := self.tokens.borrower_of(secret):
+            return child
         return await self.identify(partial(self.tokens.by_secret, secret), request, to_change)
 
     async def identify(

@@ -10,7 +10,7 @@ from fastapi import Query, Request
 
 from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.farm.bugs.records import ReplayRequest, StoredBuild
-from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, Own, Submitter
+from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, NamedJob, Own, Submitter
 from winnow.farm.frontend.api.intake import receive
 from winnow.farm.frontend.api.routing import JsonRouter, takes
 from winnow.farm.intake import shapes
@@ -68,9 +68,18 @@ async def start_night(farm: Farm, token: Submitter, key: Key, wanted: NightReque
     await farm.frontend.require_key_for("night", key)
     now_unix_s = farm.storage.ledger.unix_s()
     claiming = farm.frontend.claiming(key, "night")
+    build = None
+    if wanted.with_checks:
+        build = await farm.frontend.store_build(wanted.target, token.team)
     return await farm.coordinator.nights.start(
-        wanted, key, token.name, now_unix_s, claiming, Commission(token.team)
+        wanted, key, token.name, now_unix_s, claiming, Commission(token.team), build
     )
+
+
+@router.post("/nights/{job}/checks")
+async def note_outcome(farm: Farm, outcome: shapes.CheckOutcome, _: Bugs, night: NamedJob) -> Job:
+    """Record the outcome of one of a night's checks. The farm makes this request itself."""
+    return await farm.coordinator.nights.take_outcome(night, outcome)
 
 
 @router.post("/builds")

@@ -93,7 +93,15 @@ async def result(farm: Farm, own: Own, found: NamedJob) -> StreamingResponse:
 @router.get("/nights/{job}")
 async def show_night(farm: Farm, _: Bugs, found: NamedJob) -> shapes.NightReport:
     """Report on a night of fuzzing: its bugs, its runs, and what it has and has not covered."""
-    return await farm.coordinator.nights.report(found)
+    report = await farm.coordinator.nights.report(found)
+    known, bisected = await farm.coordinator.nights.checks.outcomes(found)
+    return msgspec.structs.replace(report, known=known, bisected=bisected)
+
+
+@router.get("/nights/{job}/checks")
+async def due_checks(farm: Farm, _: Bugs, found: NamedJob) -> shapes.DueChecks:
+    """List the known bugs that a night has yet to replay, and the new ones that it is to bisect."""
+    return farm.coordinator.nights.checks.due(found)
 
 
 @router.get("/builds")
