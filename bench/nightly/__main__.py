@@ -7,7 +7,8 @@
 
 The last form is for a controller that reads which of its bugs are on from MY_BUGS. The farm is told
 nothing about the bugs. Afterwards its workers replay every result, and a random sample of the
-failures that were filed unexamined, on builds with one bug on. That shows what each really is.
+failures that were never examined, on builds with one bug on. That shows what each really is.
+Each result must also verify, be of the bug that its recording shows, and pass on the correct build.
 """
 
 import argparse
@@ -66,11 +67,11 @@ def _run(
     while time.time() < ended_unix_s + wanted.wait_s and _open_jobs(client, target):
         time.sleep(_LOOK_EVERY_S)
     jobs = {job.job: job for job in client.jobs() if job.target == target.name}
-    listed = [
-        Listed(bug, [jobs[it.job] for it in client.bug(bug.bug).failures[::-1] if it.job in jobs])
-        for bug in client.bugs().bugs
-        if bug.target == target.name
-    ]
+    listed = []
+    for bug in (bug for bug in client.bugs().bugs if bug.target == target.name):
+        failures = client.bug(bug.bug).failures[::-1]
+        packed = [(client.status(it.job), it.count) for it in failures if it.is_packed]
+        listed.append(Listed(bug, [jobs[it.job] for it in failures if it.job in jobs], packed))
     for job in _open_jobs(client, target):
         client.cancel(job.job)
     fuzzed = (job.ended_unix_s or ended_unix_s for job in jobs.values() if job.campaign)
@@ -92,8 +93,15 @@ def _judge(judge: Judge, night: NightRecord, sample: int) -> None:
     results = [(job, entry) for entry in night.entries for job in entry.results]
     judge_all([(job, entry) for job, entry in results if job.job == entry.bug.job], rounds=3)
     judge_all([(job, entry) for job, entry in results if job.job != entry.bug.job], rounds=3)
-    filed = [(job, it) for it in night.entries for job in it.jobs if job.state == "duplicate"]
-    judge_all(random.sample(filed, min(sample, len(filed))), rounds=1)
+    with ThreadPoolExecutor(max(_LEAST_THREADS, night.workers)) as pool:
+        audits = pool.map(lambda it: judge.audit(it[0], night.truth[it[0].job]), results)
+        night.flaws.update(zip((job.job for job, _ in results), audits, strict=True))
+    unexamined = [(job, it) for it in night.listed for job in it.jobs if job.state == "duplicate"]
+    for entry in night.listed:
+        unexamined += [(like, entry) for like, count in entry.packed for _ in range(count)]
+    for job, entry in random.sample(unexamined, min(sample, len(unexamined))):
+        entry.sampled.append(job if job.trace else judge.one_of(job))
+    judge_all([(job, entry) for entry in night.listed for job in entry.sampled], rounds=1)
 
 
 def _keep_traces(client: Client, night: NightRecord, folder: Path) -> None:
@@ -144,7 +152,8 @@ def main() -> None:
         (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
         print("The night is over. Checking its list.", file=sys.stderr, flush=True)
         if subject.bugs:
-            _judge(Judge(client, {bug: build([bug]) for bug in subject.bugs}), night, wanted.sample)
+            judge = Judge(client, {bug: build([bug]) for bug in subject.bugs}, build([]))
+            _judge(judge, night, wanted.sample)
         (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
         if wanted.keep_traces:
             _keep_traces(client, night, wanted.folder)

@@ -17,6 +17,8 @@ class Listed(Struct):
 
     bug: Bug
     jobs: list[Job]  # the oldest first
+    packed: list[tuple[Job, int]] = []  # the record that stands for each class, and its count
+    sampled: list[Job] = []  # the unexamined failures that were labelled
 
     @property
     def results(self) -> list[Job]:
@@ -38,6 +40,7 @@ class NightRecord(Struct):
     fuzzing_ended_unix_s: float
     listed: list[Listed]
     truth: dict[str, str] = {}  # by job, for every result and a sample of the unexamined failures
+    flaws: dict[str, str] = {}  # of each result, or ""
 
     @property
     def entries(self) -> list[Listed]:
@@ -105,6 +108,9 @@ def the_table(night: NightRecord) -> Iterator[str]:
             f"{last_unix_s - night.fuzzing_ended_unix_s:.0f}"
         ),
         "Unexamined failures filed under the wrong bug (1%)": _misfiled(night),
+        "Results that verify, are of their recordings' bugs and pass on the correct build (all)": (
+            dict(Counter(flaw or "all three" for flaw in night.flaws.values()))
+        ),
         "Failures; results; results in doubt; unsorted failures": (
             f"{failures}; {sum(job.state == 'done' for job in jobs)}; "
             f"{sum(bool(job.doubt) for job in jobs)}; "
@@ -144,8 +150,8 @@ def _each(values: dict[str, float]) -> str:
 def _misfiled(night: NightRecord) -> str:
     verdicts: Counter[str] = Counter()
     for entry in night.entries:
-        for job in entry.jobs:
-            if job.state == "duplicate" and (truth := night.truth.get(job.job)):
+        for job in entry.sampled:
+            if truth := night.truth.get(job.job):
                 is_right = truth == night.bug_of(entry)
                 verdicts["unknown" if truth == UNKNOWN else "right" if is_right else "wrong"] += 1
     return (

@@ -1,5 +1,9 @@
 """Finds out which planted bug a trace really shows, by replaying it on builds with one bug on."""
 
+import random
+import subprocess
+import sys
+import tempfile
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -19,7 +23,7 @@ from winnow.trace.targets.target_file import load_target
 def build_with(subject: Subject, bugs: list[str], folder: Path) -> Target:
     if isinstance(subject, Heron):
         case = Case(next(iter(subject.bugs)), subject.topology, noise_inputs=0, seed=0)
-        return load_target(case.write_target(folder / "-".join(bugs), bugs))
+        return load_target(case.write_target(folder / ("-".join(bugs) or "correct"), bugs))
     target = load_target(subject.write_target(folder, seed=0))
     if not subject.bugs:
         return target
@@ -29,9 +33,10 @@ def build_with(subject: Subject, bugs: list[str], folder: Path) -> Target:
 class Judge:
     """The farm's own workers make the replays. Threads may share one judge."""
 
-    def __init__(self, client: Client, builds: Mapping[str, Target]) -> None:
+    def __init__(self, client: Client, builds: Mapping[str, Target], correct: Target) -> None:
         self._client = client
         self._builds = {bug: client.store_build(each, "replays") for bug, each in builds.items()}
+        self._correct = client.store_build(correct, "replays")
 
     def bug_of(self, job: Job, likely: str, rounds: int) -> str:
         """The first bug with which the job's result, or else its trace, fails. In each round the
@@ -44,6 +49,27 @@ class Judge:
             if bug in self._builds and self._fails(job, self._builds[bug]):
                 return bug
         return UNKNOWN
+
+    def one_of(self, packed: Job) -> Job:
+        """A random failure of a class that lies in packs, with its trace saved by itself."""
+        name = random.choice(self._client.duplicates(packed.job).traces)
+        trace = self._client.submit(self._client.fetch(name), minimize=False).trace
+        return replace(packed, job=name, trace=trace)
+
+    def audit(self, job: Job, bug: str) -> str:
+        """What is wrong with the job's result, which shows this planted bug."""
+        with tempfile.NamedTemporaryFile(suffix=".trace") as file:
+            Path(file.name).write_bytes(self._client.fetch(job.result or ""))
+            winnow = str(Path(sys.executable).with_name("winnow"))
+            if subprocess.run([winnow, "verify", file.name], capture_output=True).returncode:
+                return "it does not verify"
+        undiagnosed = replace(job, diagnosis=None, first_guess=None)
+        if any(self._fails(undiagnosed, self._correct) for _ in range(2)):
+            return "it fails on the correct build"
+        recorded = self.bug_of(replace(job, result=None, diagnosis=None), bug, rounds=1)
+        if UNKNOWN in (bug, recorded):
+            return "no label for it or its recording"
+        return "" if recorded == bug else f"of another bug{', and in doubt' * bool(job.doubt)}"
 
     def _fails(self, job: Job, build: StoredBuild) -> bool:
         request = ReplayRequest(job.result or job.trace or "", 1, build)
