@@ -6,13 +6,16 @@ from msgspec.structs import replace
 
 from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
 from winnow.diagnosis.record import Circumstance
+from winnow.farm.bugs.known_results import KnownResults
 from winnow.farm.model.jobs import Job
 from winnow.farm.packs.counts import PackedClass
+from winnow.farm.scheduling.admission import FIRST_FEW, room_for_samples
 from winnow.farm.scheduling.backlog import (
     REPLAYS_IN_A_TURN,
     REPLAYS_OF_MOST,
     TRIES_IN_FRONT,
     WAIT_FOR_SAMPLE_S,
+    WORKER_S_OF_MOST,
 )
 from winnow.trace.targets.build import Build
 
@@ -77,6 +80,42 @@ def test_new_failures_wait_for_the_searches_under_way_unless_their_violation_is_
 def _of_mistake(harm: str, job: Job) -> Job:
     assert job.first_guess is not None
     return replace(job, first_guess=replace(job.first_guess, harm=harm))
+
+
+def test_one_controllers_slow_searches_keep_neither_anothers_waiting_nor_its_own_for_long() -> None:
+    def failing(harm: str, **fields: Any) -> Job:
+        return _of_mistake(harm, found(harm, **fields))
+
+    slow = [failing(harm, owner="me", lane="front", tenure=1) for harm in ("a", "b")]
+    assert _in_front(*slow, failing("own"), failing("other", target="another")) == ["other"]
+    long = replace(slow[1], worker_s=WORKER_S_OF_MOST)
+    assert _in_front(slow[0], long, failing("own")) == ["own"]
+
+
+@pytest.mark.parametrize(("replays", "room"), [(0, 0), (REPLAYS_OF_MOST, 1)])
+def test_long_searches_in_front_keep_no_bug_from_its_second_result(replays: int, room: int) -> None:
+    held = [found(str(at), owner="me", lane="front", replays=replays) for at in range(FIRST_FEW)]
+    assert room_for_samples(held, workers=3) == room
+
+
+def test_the_result_of_a_crash_explains_each_failure_with_its_stack() -> None:
+    crash, later = (replace(it, stack=("main",)) for it in (diagnosis("takeover"), diagnosis()))
+    known = result("flood", first_guess=crash, diagnosis=crash)
+    assert _in_front(known, replace(found("later"), first_guess=later)) == []
+
+
+def test_a_nights_searches_of_violations_that_have_results_split_one_share_of_the_workers() -> None:
+    known = KnownResults()
+    for group in ("loop", "leak"):
+        known.take_job(result(group, target="toy", pattern=group))
+
+    def groups(**fields: Any) -> list[str]:
+        jobs = (job_in(each, "job", target="toy", **fields) for each in ("loop", "leak", "crash"))
+        return [*map(known.sharing_group, jobs)]
+
+    loop, leak, crash = groups(part_of="night")
+    assert loop == leak != crash == "crash"
+    assert groups() == groups(part_of="night", build=Build("ab")) == ["loop", "leak", "crash"]
 
 
 def test_searches_that_a_result_has_come_to_explain_keep_no_new_failure_waiting() -> None:

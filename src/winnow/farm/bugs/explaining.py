@@ -64,6 +64,8 @@ class Explanations:
         if job.diagnosis and job.diagnosis.earlier and not job.diagnosis.circumstances:
             return False
         needed = job.traits & (job.diagnosis or job.first_guess).traits
+        if job.first_guess.stack:  # a crash is listed by its stack alone
+            needed = Traits()
         self._jobs[look_alikes_of(job)].setdefault(needed, {})[job.job] = None
         if job.first_guess.stack:
             self._with_a_stack.add(job.job)

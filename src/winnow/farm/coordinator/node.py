@@ -102,6 +102,7 @@ class Coordinator:
         self.frontend = Frontend(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
+        self.catalog.on_read.append(self.dispatcher.known_results.take_job)
         self.dispatcher.scheduler.shares.team_weights = self.team_weights
         self.roster = Roster(storage.ledger)
         self.census = self.dispatcher.scheduler.census

@@ -170,7 +170,7 @@ class Tenure:
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
         census = self._dispatcher.scheduler.census
-        is_listed = self._is_listed
+        is_listed = partial(self._dispatcher.known_results.is_listed, job)
         run = (
             ReplayRun(job, census) if job.replaying else SortingRun(job, limits, census, is_listed)
         )
@@ -186,12 +186,6 @@ class Tenure:
                 await asyncio.sleep(0.1)
             run.write_off(orphans)
         return run
-
-    def _is_listed(self, pattern: str) -> bool:
-        """Whether an earlier result of this job's controller has founded an entry by `pattern`."""
-        done = self._catalog.records({"kind": "minimize", "state": "done"}, None, -1)
-        jobs = (self._catalog.get(job) for job, record in done if pattern.encode() in record)
-        return any(it and (it.project, it.pattern) == (self._job.project, pattern) for it in jobs)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
         """Reads the job's whole log, and appends an entry that names us as its owner.

@@ -27,6 +27,7 @@ from statistics import median_high
 from msgspec.structs import replace
 
 from winnow.farm import messages
+from winnow.farm.bugs.known_results import KnownResults
 from winnow.farm.dispatch.assignments import (
     NO_WANTS,
     OVERDUE_S,
@@ -106,6 +107,7 @@ class Dispatcher:
         self._now_s = self._woken_s = -math.inf
         self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self.throttle = PlanThrottle(stopwatch)
+        self.known_results = KnownResults()
         self._with_new_tasks: dict[str, Claim] = {}  # since the idle workers were last looked at
         self._with_untold_tasks: dict[str, Claim] = {}  # since the last bulletin
 
@@ -136,7 +138,8 @@ class Dispatcher:
         night = night_of(job)
         own_night = job.part_of or within(job.team, night)  # two teams may fuzz by the same plan
         key = f"{own_night}-{job.priority}-{self._session}" if job.group == CAMPAIGNS else job.job
-        group = SAMPLES if job.lane in ("sample", "probing") else job.group
+        is_sample = job.lane in ("sample", "probing")
+        group = SAMPLES if is_sample else self.known_results.sharing_group(job)
         claim = self.scheduler.open_claim(key, group, job.lane, night)
         claim.cores, claim.team, claim.priority = job.cores, job.team, job.priority
         return claim

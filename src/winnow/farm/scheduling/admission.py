@@ -13,7 +13,13 @@ from itertools import filterfalse, islice
 
 from winnow.farm.model.jobs import CAMPAIGNS, Job, Lane
 from winnow.farm.model.teams import DEFAULT_WEIGHT
-from winnow.farm.scheduling.backlog import REPLAYS_IN_A_TURN, Backlog, CampaignLine, line_of
+from winnow.farm.scheduling.backlog import (
+    REPLAYS_IN_A_TURN,
+    Backlog,
+    CampaignLine,
+    is_young,
+    line_of,
+)
 from winnow.farm.scheduling.shares import PRIORITY_WEIGHTS, fill
 
 # A coordinator loses its jobs after the first of these silences, and gets no new ones after the
@@ -164,10 +170,12 @@ def of_team(team: str, jobs: Iterable[Job]) -> list[Job]:
 def room_for_samples(held: Collection[Job], workers: int) -> int:
     """How many more failures of known bugs may begin to be minimized, as spot checks.
 
-    None may while the most jobs allowed are at work on failures that could be new bugs.
+    None may while the most jobs allowed are at work on failures that could be new bugs. But long
+    searches of rare failures must not keep the commonest bugs from getting their second results.
     """
     going = Counter(job.lane for job in held if job.is_active)
-    if going["front"] >= max(workers // WORKERS_FOR_EACH_JOB, FIRST_FEW):
+    in_front = sum(job.lane == "front" and is_young(job) for job in held)
+    if in_front >= max(workers // WORKERS_FOR_EACH_JOB, FIRST_FEW):
         return 0
     return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going["sample"], 0)
 

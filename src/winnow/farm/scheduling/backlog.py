@@ -41,6 +41,8 @@ TRIES_IN_FRONT = 3
 # Most searches end within this many replays. A longer one often has an awkward trace, and another
 # failure of the same bug may well be quicker.
 REPLAYS_OF_MOST = 150
+# By that count alone, a search whose replays are slow would keep others waiting for an hour.
+WORKER_S_OF_MOST = 1000.0
 # After this many, a search that may need thousands is interrupted to let the others by.
 REPLAYS_IN_A_TURN = 400
 # A failure waits this long for a place in the sample, so that no job stays open for long. It waits
@@ -84,6 +86,11 @@ class CampaignLine(NamedTuple):
 def line_of(job: Job) -> str:
     """The queue in which a search or a job of replays waits."""
     return within(job.team, job.group)
+
+
+def is_young(job: Job) -> bool:
+    """Whether this search is at work and may well end soon, so that others should wait for it."""
+    return job.is_active and job.replays < REPLAYS_OF_MOST and job.worker_s < WORKER_S_OF_MOST
 
 
 def _line_up(lines: dict[Key, dict[str, None]], key: Key, job: Job, is_in_line: bool) -> None:
@@ -269,11 +276,11 @@ class Backlog:
 
         These are failures that no minimized trace so far accounts for. Similar failures are mostly
         of one bug, so at most `most_alike` of them are minimized at a time. It is better to finish
-        a few jobs than to begin many, so there are at most `most` in all, and the mistakes
-        that have been minimized least go first. A kind that has never been minimized does
+        a few jobs than to begin many, so the controllers share `most` places equally, and the
+        mistakes that have been minimized least go first. A kind that has never been minimized does
         not wait. Nor does a job that has gone on for long keep others waiting.
         """
-        fresh = (job for job in held if job.is_active and job.replays < REPLAYS_OF_MOST)
+        fresh = filter(is_young, held)
         in_front = Counter(look_alikes_of(job) for job in fresh if self.may_show_a_new_bug(job))
         chosen: list[Job] = []
         for key, pile in self._with_waiting.items():
@@ -291,8 +298,14 @@ class Backlog:
             may_go = (job for job in jobs if job.needs_no_search or not job.set_aside)
             chosen += islice(may_go, max(places, 0))
         chosen.sort(key=self._attention_paid_to)
-        room = most - in_front.total()
-        return [job for at, job in enumerate(chosen) if at < room or not self._searched[job.group]]
+        going = Counter(key.target for key in in_front.elements())
+        for_each = max(most // max(len({*going, *(job.project for job in chosen)}), 1), 1)
+        admitted = []
+        for job in chosen:
+            going[job.project] += 1
+            if going[job.project] <= for_each or not self._searched[job.group]:
+                admitted.append(job)
+        return admitted
 
     def _attention_paid_to(self, job: Job) -> tuple[bool, int, int, float, str]:
         of_group, pile = len(self._searched[job.group]), self._piles[look_alikes_of(job)]
