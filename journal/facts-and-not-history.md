@@ -17,7 +17,9 @@ A superseded image and a true fix look the same to the farm: a digest that it ha
 | Ask git whether the build descends from the current one | Not built. Images and `--build` labels have no commit |
 | `fixed` is a fact about one build, and `is_closed` needs the current one | Chosen |
 
-The price is that a script which reads only `state` still sees `fixed` after a check of an old build, until the next night makes that `came-back`. The webhook's `fixed` is sent at that time too, with the build's name. The order in which the farm first saw builds still decides which failure reopens a bug, since stored ledgers must keep their states.
+Later, two of those came back for the state alone: a clean check is saved as inconclusive if git shows that its checkout descends from no commit that had the bug, or if its label was fuzzed only before the bug. Either can be wrong about a true fix, which then waits for a night, but neither can close anything. To demand proof that a build is newer would end the wrong answer wholly, and would leave every true fix outside git open, since the two are then the same facts.
+
+Without such evidence, a script which reads only `state` still sees `fixed` after a check of an old build, until the next night makes that `came-back`. The webhook's `fixed` is sent at that time too, with the build's name. The order in which the farm first saw builds still decides which failure reopens a bug, since stored ledgers must keep their states.
 
 One more guess was found on the way. A check counted if its build had *ever since* been a night's, so a repeated night that reopened one bug turned another bug's earlier check into a fix. It now counts only nights from before the check. Tests: `tests/farm/bugs/test_closing.py`, `test_a_repeated_command_that_reopens_one_bug_makes_no_fix_of_anothers_check`.
 

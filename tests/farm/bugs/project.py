@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, Literal
 
@@ -96,13 +97,14 @@ class Project:
         assert night is not None
         return night.terms
 
-    def check_fix(self, job: str, target: Target) -> FixReport:
+    def check_fix(self, job: str, target: Target, checkout: Path | None = None) -> FixReport:
         """As `winnow fixed` does."""
         bug = self.bug(job).as_noted()
         traces = traces_of_bug(
             self.client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES, to_check=target
         )
-        return fixes._tell_the_farm(bug.bug, self.check_build(traces, target), target)
+        report = self.check_build(traces, target)
+        return fixes._tell_the_farm(bug.bug, report, target, checkout=checkout)
 
     def start(self, target: Target, terms: NightTerms, key: str | None = None) -> str:
         request = NightRequest(target, {"ring": TOPOLOGY}, 600, seed=1, terms=terms)

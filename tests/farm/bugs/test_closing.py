@@ -1,12 +1,16 @@
 """A clean check of any build says that this build is fixed. Only the current one closes a bug."""
 
+import shutil
+import subprocess
+from pathlib import Path
+
 import pytest
 
 from tests.farm.bugs.project import Project, build, project  # noqa: F401 (a fixture)
 from winnow.cli.bug_line import describe_bug
 from winnow.farm.bugs.records import FixCheck
 from winnow.farm.intake.shapes import BuildUse
-from winnow.trace.targets.build import build_of
+from winnow.trace.targets.build import build_of, git_commit_of
 
 # ruff: noqa: F811
 
@@ -22,7 +26,43 @@ def test_an_old_version_that_has_a_new_digest_closes_no_later_bug(
         project.client.store_build(each, use)
     job = project.fail(V1, "a1")
     project.check_fix(job, build(label, "built again"))
-    assert not project.bug(job).is_closed and "still open" in describe_bug(project.bug(job))
+    bug = project.bug(job)
+    assert not bug.is_closed
+    assert bug.state == "new" if label == "v0" else "still open" in describe_bug(bug)
+
+
+@pytest.mark.parametrize("has_nights", [False, True])
+@pytest.mark.parametrize(
+    ("checked", "state"),
+    [("old", "new"), ("hotfix", "new"), ("buggy", "fixed"), ("fix", "fixed"), ("no git", "fixed")],
+)
+def test_a_checkout_that_git_shows_to_be_older_than_a_bug_does_not_fix_it(
+    project: Project, tmp_path: Path, has_nights: bool, checked: str, state: str
+) -> None:
+    """The bug's own commit may have the fix as a change that has not been committed."""
+
+    def git(*words: str) -> None:
+        identity = "-c", "user.name=test", "-c", "user.email=test@example.org"
+        subprocess.run(["git", *identity, *words], cwd=tmp_path, check=True, capture_output=True)
+
+    git("init")
+    commits = {}
+    for name, parent in {"old": "", "hotfix": "old", "buggy": "old", "fix": "buggy"}.items():
+        git("checkout", "-b", name, *filter(None, [parent]))
+        git("commit", "--allow-empty", "-m", name)
+        commits[name] = git_commit_of(tmp_path)
+    job = project.fail(buggy := build(commits["buggy"], "a1"), "a1")
+    if has_nights:
+        project.night(buggy)
+    if checked in commits:
+        git("checkout", checked)
+    else:
+        shutil.rmtree(tmp_path / ".git")
+    assert project.check_fix(job, build("never fuzzed"), tmp_path).verdict == "fixed"
+    assert project.bug(job).state == state
+    assert any(it.event == "fixed" for it in project.restarted().sorter.news()) == (
+        state == "fixed"
+    )
 
 
 @pytest.mark.parametrize("is_merged", [False, True])

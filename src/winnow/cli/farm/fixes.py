@@ -16,7 +16,7 @@ from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
 from winnow.fixes.counts import Counts
 from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.build import Build, build_of, lacks_commits
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
@@ -124,7 +124,9 @@ def fixed(
         finding = check_build(traces, judged, here, assurance, Pace(announce=progress.expect))
     seconds = time.monotonic() - began_s
     if bug_id is not None:
-        finding = _tell_the_farm(bug_id, finding, target, as_judged_in(finding, judged), current)
+        finding = _tell_the_farm(
+            bug_id, finding, target, as_judged_in(finding, judged), current, target_path
+        )
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
     finish(_describe(finding), result, Status.of(verdict_on(finding)))
@@ -255,6 +257,7 @@ def _tell_the_farm(
     target: Target,
     judged: Target | None = None,
     is_current: bool = False,
+    checkout: Path | None = None,
 ) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
@@ -300,7 +303,8 @@ def _tell_the_farm(
                     "inconclusive",
                     "only roads that have now been split off still failed",
                 )
-        check = FixCheck(verdict, build.label, reason[:1000], build.digest, is_current)
+        is_older = checkout is not None and lacks_commits(checkout, known.commits)
+        check = FixCheck(verdict, build.label, reason[:1000], build.digest, is_current, is_older)
         known = client.note_check(bug, check, jobs=jobs)
         if verdict == "fixed" and known.state != "fixed":
             note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
@@ -336,6 +340,8 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list
 
 def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
     """Why a clean check has not closed a bug, by the rules in `farm/bugs/states.py`."""
+    if bug.check and bug.check.verdict == "inconclusive":
+        return f"{bug.check.reason}. If it is the fix, say --current, or run a night on it"
     if bug.fixed_build and bug.fixed_build.digest == checked.digest:
         return f"the bug has been seen in {bug.back_build or checked}, so it stays open"
     return (

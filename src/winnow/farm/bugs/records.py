@@ -70,6 +70,7 @@ class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Words
     digest: Digest = ""
     is_current: bool = False  # the caller states that this build is the project's current one
+    is_older: bool = False  # or that it lacks the commits in which the bug was seen
 
     @property
     def checked_build(self) -> Build:
@@ -156,6 +157,12 @@ class Bug(Struct, frozen=True, kw_only=True):
 
     def is_of(self, target: str) -> bool:
         return target == self.target or target in self.other_targets
+
+    @property
+    def commits(self) -> set[str]:
+        """Those of the first and the last build that have shown it, if their labels tell."""
+        builds = filter(None, (self.first_build, self.last_build))
+        return {commit[1] for each in builds if (commit := COMMIT.fullmatch(each.label))}
 
     @property
     def parts(self) -> tuple[str, ...]:

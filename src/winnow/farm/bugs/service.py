@@ -174,8 +174,13 @@ class Triage:
     ) -> Bug:
         def decide() -> Decision:
             are_known = all(map(self.sorter.bug_of, jobs))
-            found = self._sorted(bug)
-            closes = check.is_current or self.sorter.states.may_close(found, check.digest)
+            found, states = self._sorted(bug), self.sorter.states
+            if check.verdict == "fixed" and (why := states.why_it_predates(found, check)):
+                reason = f"it passes, but {why}, so it may never have had the bug"
+                return records.Checked(
+                    found.bug, replace(check, verdict="inconclusive", reason=reason)
+                )
+            closes = check.is_current or states.may_close(found, check.digest)
             return records.Checked(found.bug, check, jobs if are_known else (), closes)
 
         await self._record(decide, f"check {bug} {key}", by)

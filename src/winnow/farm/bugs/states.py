@@ -9,7 +9,7 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
     a night is begun on v1 again, and it fails         came back: the fix was taken out
 
 A clean check fixes nothing if the bug has been seen in that very build, or if the build is older
-than every build that has shown the bug and is not the current one.
+than every build that has shown the bug and is not the current one. Git or its label may show that.
 
 "Fixed" is a fact about one build, which may be a branch or an old release. A fixed bug is *closed*
 only once the project's *current* build has passed too. The farm is told which that is, by a night
@@ -280,9 +280,30 @@ class BugStates:
 
         A campaign may be of a pull request, so it counts only where no night has ever run.
         """
-        current = self._campaigns_build | self._nights_build
-        digests = {current[project] for project in current if bug.is_of(project)}
+        digests = self._current_digests(bug)
         return digest in digests or not digests
+
+    def _current_digests(self, bug: Bug) -> set[str]:
+        current = self._campaigns_build | self._nights_build
+        return {current[project] for project in current if bug.is_of(project)}
+
+    def why_it_predates(self, bug: Bug, check: FixCheck) -> str:
+        """What shows that a build which is not the current one is older than the bug, if anything.
+
+        An old version that is built again may get a digest that the farm has never seen.
+        """
+        if check.is_current or check.digest in self._current_digests(bug) or not bug.first_build:
+            return ""
+        if check.is_older:
+            return f"its checkout does not descend from {bug.first_build}"
+        label, since = check.checked_build.label, self._age(bug.first_build)
+        if not label or label.endswith("-dirty") or label == bug.first_build.label:
+            return ""
+        alike = [it.build for it in self.stored if bug.is_of(it.target) and it.build.label == label]
+        is_rebuilt = alike and check.checked_build not in alike
+        if is_rebuilt and all(self._age(each) < since for each in alike):
+            return f"its label was fuzzed only before {bug.first_build}"
+        return ""
 
     def noted_unix_s(self, bug: str) -> float:
         """When the bug was given its ticket, or else its mute. It is 0 if it has neither."""

@@ -2,6 +2,7 @@
 
 import hashlib
 import subprocess
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -88,9 +89,21 @@ def git_commit_of(path: Path) -> str:
     """The commit that is checked out, as in "4f2a91c07b" or "4f2a91c07b-dirty". It is empty if the
     path is in no git repository, or git is not installed.
     """
+    return _ask_git(path, "describe", "--always", "--dirty", "--abbrev=10", "--exclude=*")
+
+
+def lacks_commits(path: Path, commits: Iterable[str]) -> bool:
+    """Whether git shows that what is checked out descends from none of these commits.
+
+    It cannot show that for a commit that it does not have, or whose history is cut off.
+    """
+    forks = {each: _ask_git(path, "merge-base", "HEAD", each) for each in commits}
+    return bool(forks) and all(fork and not fork.startswith(it) for it, fork in forks.items())
+
+
+def _ask_git(path: Path, *words: str) -> str:
     folder = path if path.is_dir() else path.parent
-    command = ["git", "-C", str(folder), "--no-optional-locks", "describe", "--always"]
-    command += ["--dirty", "--abbrev=10", "--exclude=*"]
+    command = ["git", "-C", str(folder), "--no-optional-locks", *words]
     try:
         done = subprocess.run(command, capture_output=True, timeout=_GIT_WITHIN_S, check=True)
     except (OSError, subprocess.SubprocessError):
