@@ -78,13 +78,13 @@ def keep_last_writers_last(progress: Progress) -> None:
     holding_since_s = inf
     stopping, tick = Barriers.stopping, Barriers.tick
 
-    def reasons_to_wait(barriers: Barriers, message: SentMessage, group: str) -> list[Hashable]:
+    def reasons_to_wait(barriers: Barriers, message: SentMessage) -> list[Hashable]:
         nonlocal holding_since_s
         standing = (each.then for each in edges if progress.number >= (each.since or 0))
         if not any(each and message.fits(each) for each in standing):
-            return [*stopping(barriers, message, group)]
+            return [*stopping(barriers, message)]
         holding_since_s = min(holding_since_s, barriers._now.now_s)
-        return [*stopping(barriers, message, group), _WRITES_LAST]
+        return [*stopping(barriers, message), _WRITES_LAST]
 
     def release_when_idle(barriers: Barriers, now: Moment) -> None:
         nonlocal holding_since_s

@@ -26,6 +26,7 @@ from winnow.trace.scenarios.lines import Line
 
 # The inputs that change what the tables should say. All others are faults of the control plane.
 CHANGES = {"run", "apply", "undo", "invoke", *(name for name in KINDS if KINDS[name].rewires)}
+_WRITE, _OF_ROLES = MessageClass.WRITE, (MessageClass.CLAIM, MessageClass.GRANT)
 _LEAST_QUIET_S = 0.12  # the shortest silence after which the testbed judges a run for the last time
 
 
@@ -136,9 +137,9 @@ class Chronicle:
         if message.source < 0 and message.dest < 0:
             return
         message_class = class_of(message.data)
-        if message_class is MessageClass.WRITE:
+        if message_class is _WRITE:
             self._work.append(position)
-        elif message_class in (MessageClass.CLAIM, MessageClass.GRANT):
+        elif message_class in _OF_ROLES:
             self.roles[max(message.source, message.dest)].append((position, message))
             if grants_mastership(message.data):
                 generation = SOUTHBOUND.generation_of(message.data)

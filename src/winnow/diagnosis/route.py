@@ -28,6 +28,7 @@ from winnow.trace.violation import Hop, Witness
 
 # Claims are followed too, because a switch refuses the writes of a slave.
 _FOLLOWED = (MessageClass.WRITE, MessageClass.CLAIM)
+_DELIVERED = Fate.DELIVERED
 _SOUND = ("", "")
 _BURSTS_FOLLOWED = 5
 
@@ -122,9 +123,19 @@ def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
         if reordering.batches and carry_out(due := reordering.take_due(now_s), now_s):
             look(max(at for at, _ in due), now_s)
         may_differ = position == since or record.time_us >= follower.next_expiry_us
-        if type(record) is Message or type(record) is Outcome:
+        if type(record) is Message and not (
+            may_differ or reordering.switches or reordering.batches
+        ):
+            # Nearly all records are such messages, and most of them write nothing.
+            if (
+                record.dest >= 0
+                and record.fate is _DELIVERED
+                and class_of(record.data) in _FOLLOWED
+            ):
+                may_differ = follower.deliver(record.dest, record, now_s)
+        elif type(record) is Message or type(record) is Outcome:
             sent = records[record.message] if type(record) is Outcome else record
-            if type(sent) is Message and sent.dest >= 0 and record.fate is Fate.DELIVERED:
+            if type(sent) is Message and sent.dest >= 0 and record.fate is _DELIVERED:
                 ends = sent.dest, ~sent.source
                 writes = reordering.take(ends, sent.data, (position, sent), now_s)
                 may_differ |= carry_out(writes, now_s)

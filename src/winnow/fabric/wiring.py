@@ -1,6 +1,5 @@
 """Keeps track of what is plugged into each port, and of which links and switches are up."""
 
-from collections.abc import Iterator
 from functools import cache
 from ipaddress import IPv4Address, IPv4Network
 from itertools import permutations
@@ -81,13 +80,12 @@ class Wiring:
 
     def carries(self, switch: int, neighbour: int) -> bool:
         """Whether some link from a live switch to this neighbour carries frames both ways."""
-        return neighbour in self._live_neighbours(switch)
+        ends = (((switch, port), far) for port, far in self.far_ends[switch].items() if far)
+        return any(self._is_live(near, far) for near, far in ends if far[0] == neighbour)
 
-    def _live_neighbours(self, switch: int) -> Iterator[int]:
-        for port, far in self.far_ends[switch].items():
-            is_up = far and far[0] not in self.down_switches and far not in self.down_ends
-            if far and is_up and self.silent_ends.isdisjoint((far, (switch, port))):
-                yield far[0]
+    def _is_live(self, near: Place, far: Place) -> bool:
+        is_up = far[0] not in self.down_switches and far not in self.down_ends
+        return is_up and self.silent_ends.isdisjoint((far, near))
 
     @property
     def down_links(self) -> set[LinkEnds]:
@@ -266,11 +264,11 @@ class Wiring:
         return ""
 
     def _explore_from(self, start: int) -> None:
-        self._islands[start] = start
-        pending = [start]
+        islands, pending = self._islands, [start]
+        islands[start] = start
         while pending:
             switch = pending.pop()
-            for neighbour in self.port_towards[switch]:
-                if neighbour not in self._islands and self.carries(switch, neighbour):
-                    self._islands[neighbour] = start
-                    pending.append(neighbour)
+            for port, far in self.far_ends[switch].items():
+                if far and far[0] not in islands and self._is_live((switch, port), far):
+                    islands[far[0]] = start
+                    pending.append(far[0])

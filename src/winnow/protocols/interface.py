@@ -48,6 +48,7 @@ class Southbound:
     split: Callable[[bytes], tuple[list[bytes], bytes | None]]
     type_of: Callable[[bytes], str]
     subtype_of: Callable[[bytes], str | None]
+    class_of: Callable[[bytes], MessageClass | None]
     entry_of: Callable[[bytes], WrittenEntry | None]
     generation_of: Callable[[bytes], bytes]  # the election that a claim or a grant belongs to
     age_at_timeout_s: Callable[[bytes], int]  # of an entry that a removal says has timed out, or 0

@@ -137,14 +137,24 @@ _TYPES_BY_CLASS: dict[MessageClass, tuple[TypeName, ...]] = {
     MessageClass.KEEPALIVE: ("ECHO_REQUEST", "ECHO_REPLY"),
     MessageClass.SETUP: ("HELLO", "SET_CONFIG", "SET_ASYNC", "EXPERIMENTER"),
 }  # fmt: skip
+_CLASSES: dict[str, MessageClass] = {
+    name: each for each, names in _TYPES_BY_CLASS.items() for name in names
+}
+_CLASSES_BY_NUMBER = tuple(map(_CLASSES.get, _TYPE_NAMES))
+
+
+def _class_of(message: bytes) -> MessageClass | None:
+    return _CLASSES_BY_NUMBER[message[1]] if len(message) > 1 else None
+
 
 OPENFLOW = Southbound(
-    classes={name: each for each, names in _TYPES_BY_CLASS.items() for name in names},
+    classes=_CLASSES,
     subtypes=_SUBTYPES,
     entry_write="FLOW_MOD",
     split=_split,
     type_of=type_of,
     subtype_of=subtype_of,
+    class_of=_class_of,
     entry_of=_entry_of,
     generation_of=lambda message: message[16:24],
     age_at_timeout_s=_age_at_timeout_s,

@@ -8,6 +8,7 @@ from winnow.protocols.openflow import OPENFLOW
 SOUTHBOUND = OPENFLOW
 type_of = SOUTHBOUND.type_of
 subtype_of = SOUTHBOUND.subtype_of
+class_of = SOUTHBOUND.class_of
 
 
 def full_type_of(message: bytes) -> str:
@@ -19,10 +20,6 @@ def full_type_of(message: bytes) -> str:
 def class_named(name: str | None) -> MessageClass | None:
     """The class of a type such as "FLOW_MOD", which a subtype or a description may follow."""
     return SOUTHBOUND.classes.get(name.partition(" ")[0]) if name else None
-
-
-def class_of(message: bytes) -> MessageClass | None:
-    return SOUTHBOUND.classes.get(type_of(message))
 
 
 def claims_mastership(message: bytes) -> bool:

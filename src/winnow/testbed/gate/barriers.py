@@ -44,6 +44,9 @@ class Barriers:
         self.queues = Queues(self._delivered)
         self._now = Moment()
         self._standing: list[Barrier] = []
+        # Most messages concern no barrier, and are to find that out at once.
+        self._near: dict[str, list[Barrier]] = {}  # those that may hold a group of messages
+        self._racing: list[Barrier] = []  # those that wait for a message
         self.binding: set[OrderingKey] = set()
         self.lapsed: list[OrderingKey] = []
 
@@ -53,16 +56,21 @@ class Barriers:
         return any(each.holding_since and each.met_at_s is not None for each in self._standing)
 
     def set_up(self, barrier: Barrier, in_flight: list[SentMessage]) -> None:
-        self._standing.append(barrier)
+        self._let_stand([*self._standing, barrier])
         for message in in_flight:
             if self._stops(barrier, message):
                 self.queues.add_reason(message, barrier)
 
-    def stopping(self, message: SentMessage, group: str) -> list[Barrier]:
-        if not self._standing:
-            return []
-        near = (each for each in self._standing if each.then.group in (group, ANY_GROUP))
-        return [each for each in near if self._stops(each, message)]
+    def _let_stand(self, barriers: list[Barrier]) -> None:
+        self._standing, self._near = barriers, {}
+        self._racing = [each for each in barriers if each.first]
+
+    def stopping(self, message: SentMessage) -> list[Barrier]:
+        if (near := self._near.get(message.group)) is None:
+            groups = message.group, ANY_GROUP
+            near = [each for each in self._standing if each.then.group in groups]
+            self._near[message.group] = near
+        return near and [each for each in near if self._stops(each, message)]
 
     def _stops(self, barrier: Barrier, message: SentMessage) -> bool:
         if not barrier.then.names(message):
@@ -74,7 +82,7 @@ class Barriers:
         return True
 
     def _delivered(self, message: SentMessage) -> None:
-        for barrier in self._standing:
+        for barrier in self._racing:
             if barrier.met_at_s is None and barrier.first and barrier.first.names(message):
                 barrier.met_at_s = self._now.now_s
 
@@ -121,5 +129,5 @@ class Barriers:
         self._take_down(self._standing)
 
     def _take_down(self, barriers: list[Barrier]) -> None:
-        self._standing = [each for each in self._standing if each not in barriers]
+        self._let_stand([each for each in self._standing if each not in barriers])
         self.queues.lift(barriers)

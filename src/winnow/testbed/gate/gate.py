@@ -33,10 +33,12 @@ from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from winnow.protocols.southbound import type_of
 from winnow.testbed.gate.barriers import Barrier, Barriers, OrderingKey
 from winnow.testbed.gate.elections import Elections
 from winnow.testbed.gate.traps import Trap, Traps
 from winnow.testbed.gate.watching import (
+    PEER_GROUP,
     EventLog,
     LiveEvent,
     LoggedState,
@@ -137,20 +139,20 @@ class Gate:
 
     def sent(self, position: int, channel: Channel, data: bytes, label: str, now_s: float) -> Fate:
         """Decides whether a message that has just been sent is delivered, held or lost."""
-        message = SentMessage(position, now_s, channel, data, label)
+        group = type_of(data) if channel.source >= 0 or channel.dest >= 0 else PEER_GROUP
+        message = SentMessage(position, now_s, channel, data, label, group)
         if self._elections.open:
             self._elections.saw(message)
         if not self._loaded:
             return Fate.DELIVERED  # the controller is starting
-        group = message.group
-        self._log.add(message, group)
+        self._log.add(message)
         self._next_position = position + 1
         trap = self._traps.spring(message) if self._traps.armed else None
         if trap:
             self.orders.catches.append((trap.number, position))
             if trap.is_drop:
                 return Fate.LOST
-        reasons: list[Hashable] = [*self._barriers.stopping(message, group)]
+        reasons: list[Hashable] = [*self._barriers.stopping(message)]
         if trap:
             reasons.append(trap)
         elif self._frozen is not None and channel.source < 0:
@@ -163,7 +165,7 @@ class Gate:
         event = LoggedState(position, change.time_us / 1e6, change)
         self._elections.saw(event)
         if self._loaded:
-            self._log.add(event, event.group)
+            self._log.add(event)
             self._next_position = position + 1
 
     def closed(self, channel: Channel) -> None:

@@ -2,11 +2,14 @@
 says when to give up waiting.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 
-from winnow.protocols.southbound import type_of
+from msgspec import Struct
+
 from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import StateChange
 from winnow.trace.scenarios.lines import WAVE_S, Selector
@@ -14,7 +17,7 @@ from winnow.trace.scenarios.selecting import names_peers, selects, selects_messa
 
 # Events are filed by their southbound type, or under one of these, so that looking for one
 # costs nothing for the thousands that are of other types.
-ANY_GROUP, _PEER_GROUP, _STATE_GROUP = "any", "peer", "state"
+ANY_GROUP, PEER_GROUP, _STATE_GROUP = "any", "peer", "state"
 
 # A controller that is never idle would be waited for without end. So an ordering is also given up
 # after this many times its limit, and a little more, however busy the controller is.
@@ -22,19 +25,14 @@ _BUSY_FACTOR = 3
 _BUSY_EXTRA_S = 0.05
 
 
-@dataclass(slots=True, eq=False)
-class SentMessage:
+class SentMessage(Struct, eq=False):
     position: int
     time_s: float
     channel: Channel
     data: bytes
     label: str
+    group: str
     held_since: Moment | None = None  # when an ordering first held it back
-
-    @property
-    def group(self) -> str:
-        is_southbound = self.channel.source >= 0 or self.channel.dest >= 0
-        return type_of(self.data) if is_southbound else _PEER_GROUP
 
     @property
     def ends(self) -> Hashable:
@@ -78,7 +76,7 @@ def group_of(selector: Selector) -> str:
         return _STATE_GROUP
     if selector.type is not None:
         return selector.type
-    return _PEER_GROUP if names_peers(selector) else ANY_GROUP
+    return PEER_GROUP if names_peers(selector) else ANY_GROUP
 
 
 class SelectorMatcher:
@@ -110,10 +108,11 @@ class EventLog:
 
     def __init__(self) -> None:
         self._groups: dict[str, list[LiveEvent]] = defaultdict(list)
+        self._all = self._groups[ANY_GROUP]
 
-    def add(self, event: LiveEvent, group: str) -> None:
-        self._groups[group].append(event)
-        self._groups[ANY_GROUP].append(event)
+    def add(self, event: LiveEvent) -> None:
+        self._groups[event.group].append(event)
+        self._all.append(event)
 
     def of(self, group: str) -> Sequence[LiveEvent]:
         """The events of one type. The list that is returned goes on growing as more events come."""
@@ -121,7 +120,7 @@ class EventLog:
 
     def forget_before(self, position: int) -> None:
         for events in self._groups.values():
-            events[:] = [each for each in events if each.position >= position]
+            del events[: bisect_left(events, position, key=attrgetter("position"))]
 
 
 def has_lapsed(within_s: float, began: Moment, now: Moment) -> bool:
