@@ -82,14 +82,21 @@ class TracebackWatch:
                     f'{member} logged "{reading.unproven[0][-200:]}" with no traceback that shows '
                     "whether it was caught (unset `sys.tracebacklimit`, or reword that line)"
                 )
-            for pid in member.pids():
-                if len([*Path(f"/proc/{pid}/task").glob("*")]) < 2:
+            # This is asked after each settle, and a controller may have a thread for each switch.
+            for pid in member.process.probe.descendants() if member.process else ():
+                if _count_threads(pid) < 2:
                     continue
                 if _DIED in _signs_in(pid):
                     return f"the main thread of {member} has died of an exception"
                 if pid in self._headless:
                     return f"the main thread of {member} may have died, by a traceback in its log"
         return ""
+
+
+def _count_threads(pid: int) -> int:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/task").stat().st_nlink - 2
+    return 0
 
 
 def _signs_in(pid: int) -> set[str]:

@@ -102,7 +102,8 @@ class IdleProbe:
     def descendants(self) -> list[int]:
         """The processes below the root, found from the open files. None are, once it is closed."""
         with suppress(OSError, ValueError, IndexError, KeyError):
-            if not self._has_grown(self._threads):
+            threads = {number for pid in self._counts for number in _threads_of(pid)}
+            if threads == self._threads.keys() and not self._has_grown(threads):
                 return self.last_found
         self._look_again()
         return self.last_found
