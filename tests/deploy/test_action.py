@@ -263,3 +263,34 @@ def test_a_like_crash_of_the_base_at_another_time_excuses_nothing(
     given = {"base": base, "target": "scripted/target.toml", "build_command": "true"}
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
     assert (status, "may be new" in summary) == (1, True), summary
+
+
+@pytest.mark.usefixtures("trace")
+def test_an_old_bug_fails_no_change_though_its_recording_went_on_past_its_cause(
+    tmp_path: Path,
+) -> None:
+    """The first input breaks both builds, but the change takes so long to die that more go in."""
+    build(Path("scripted"), "crash()")
+    base = commit("has-the-bug")
+    slowly = "asyncio.get_running_loop().call_later(0.2, crash)"
+    head = build(Path("scripted"), slowly, tables="quiet = 0.5", grace=2)
+    commit("innocent")
+    failure = str(record(head, DOWN, UP | {"wait": 0.1}, out=tmp_path / "old.trace"))
+    (tmp_path / "found.json").write_text(json.dumps({"bugs": [], "failures": [failure]}))
+    given = {"base": base, "target": "scripted/target.toml", "build_command": "true"}
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), **given)
+    assert (status, "The base has every one of" in summary) == (0, True), summary
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_long_failure_is_minimized_before_it_is_bisected(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    culprit = commit("culprit", BAD)
+    noise: list[dict[str, object]] = [{"do": "host-send", "host": "h1", "to": "h3"}] * 15
+    failure = str(record(tmp_path / "old", *noise, DOWN))
+    (tmp_path / "found.json").write_text(json.dumps({"bugs": [], "failures": [failure]}))
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), base="v1")
+    assert (status, f"came in with commit {culprit}" in summary) == (1, True), summary
+    replayed = re.findall(r"^(.*trace).*, new build: ", capfd.readouterr().err, re.MULTILINE)
+    assert set(replayed) == {"minimal trace"}

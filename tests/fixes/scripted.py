@@ -138,7 +138,7 @@ def quickly_checked(trace: Path, new: Path, judge: Path | None = None) -> FixRep
     """Checks for a bug that comes every time, so that one pair of replays will do."""
     judged = judged_by(load_target(judge) if judge else None, load_target(new))
     failure = FailingTrace("trace", trace.read_bytes())
-    report = check_build([failure], judged, LocalReplays(1), Assurance(0.5))
+    report = check_build([failure], judged, LocalReplays(None), Assurance(0.5))
     print(report.reason)  # pytest shows it if the test fails
     return report
 

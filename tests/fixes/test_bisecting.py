@@ -1,4 +1,5 @@
 import random
+from collections.abc import Callable
 
 import pytest
 
@@ -32,3 +33,31 @@ def test_a_flaky_bug_seldom_leads_to_the_wrong_build() -> None:
     builds = [GOOD] * 5 + [FakeBuild(0.5)] * 11
     answers = [search(builds, seed).suspects for seed in range(500)]
     assert sum(bool(suspects) and 5 not in suspects for suspects in answers) < 25
+
+
+def steered(builds: list[FakeBuild], seems_good: Callable[[int], bool]) -> Bisection:
+    chance = random.Random(0)
+    return bisect(len(builds), lambda at: checked([(builds[-1], builds[at])], chance), seems_good)
+
+
+@pytest.mark.parametrize("first", range(1, 64, 7))
+def test_only_the_build_before_the_first_bad_one_is_cleared_in_full(first: int) -> None:
+    found = steered([GOOD] * first + [BAD] * (64 - first), lambda at: at < first)
+    assert found.suspects == [first]
+    assert [each.build for each in found.probes if each.verdict == "good"] == [first - 1]
+
+
+@pytest.mark.parametrize("first", range(0, 64, 7))
+def test_builds_that_only_seem_good_mislead_no_search_and_cost_few_checks(first: int) -> None:
+    found = steered([GOOD] * first + [BAD] * (64 - first), lambda _: True)
+    assert found.suspects == [first] and len(found.probes) <= 8
+
+
+def test_a_broken_build_that_seems_good_stays_a_suspect() -> None:
+    builds = [GOOD, GOOD, BROKEN, BROKEN, BAD, BAD]
+    assert steered(builds, lambda at: builds[at] is not BAD).suspects == [2, 3, 4]
+
+
+def test_when_the_time_is_up_all_builds_that_were_not_cleared_are_suspects() -> None:
+    report = checked([(BAD, BAD)], random.Random(0))
+    assert bisect(4, lambda _: report, is_out_of_time=lambda: True).suspects == [0, 1, 2, 3]

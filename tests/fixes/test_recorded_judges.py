@@ -70,15 +70,20 @@ def test_a_judge_that_lists_no_files_sees_a_fresh_dump_in_the_state_folder(
     assert_mended(trace, in_the_state_folder("new", verdict))
 
 
-def test_a_judge_that_misses_a_dump_gives_no_verdict_until_its_files_are_listed(
-    tmp_path: Path,
-) -> None:
-    verdict = "! grep -s stale routes.dump"
-    trace = record(dumping(tmp_path / "old", verdict, True, key="files"), DOWN)
+_NO_STALE_DUMP = "! grep -s stale routes.dump"
+
+
+def test_a_judge_that_misses_a_dump_gives_no_verdict(tmp_path: Path) -> None:
+    trace = record(dumping(tmp_path / "old", _NO_STALE_DUMP, True, key="files"), DOWN)
     (lax,) = api.replay(trace, target=dumping(tmp_path / "lax", "true", True)).attempts
     assert lax.is_unknown and "[judge]" in lax.reason
     assert quickly_checked(trace, tmp_path / "lax").verdict == "inconclusive"
-    assert quickly_checked(trace, dumping(tmp_path / "new", verdict, False)).verdict == "fixed"
+
+
+def test_a_judge_that_missed_a_dump_passes_a_fix_once_its_files_are_listed(tmp_path: Path) -> None:
+    trace = record(dumping(tmp_path / "old", _NO_STALE_DUMP, True, key="files"), DOWN)
+    new = dumping(tmp_path / "new", _NO_STALE_DUMP, False)
+    assert quickly_checked(trace, new).verdict == "fixed"
 
 
 def test_a_laxer_helper_does_not_acquit_a_controller_that_makes_files_meanwhile(

@@ -36,10 +36,17 @@ class Bisection(Struct, frozen=True):
     probes: list[BisectionStep]  # in the order in which they were made
 
 
-def bisect(builds: int, check: Callable[[int], FixReport]) -> Bisection:
+def bisect(
+    builds: int,
+    check: Callable[[int], FixReport],
+    seems_good: Callable[[int], bool] | None = None,
+    is_out_of_time: Callable[[], bool] = lambda: False,
+) -> Bisection:
     """Searches builds 0 to `builds` - 1.
 
-    `check` is given a build's index, and says whether that build is free of the bug.
+    `check` is given a build's index, and says whether that build is free of the bug. It is quick to
+    find a bug, and slow to clear a build. So `seems_good`, which is quick and proves nothing, may
+    steer the search. Only the last build that seems good is then checked.
     """
 
     def probe(build: int) -> BisectionStep:
@@ -51,9 +58,19 @@ def bisect(builds: int, check: Callable[[int], FixReport]) -> Bisection:
     probes = [probe(builds - 1)]
     if probes[0].verdict != "bad":
         return Bisection([], probes)
-    good, bad = -1, builds - 1
+    good, bad, seemly = -1, builds - 1, set[int]()
     while between := sorted(set(range(good + 1, bad)) - {each.build for each in probes}):
-        probes.append(step := probe(between[len(between) // 2]))
-        good = step.build if step.verdict == "good" else good
-        bad = step.build if step.verdict == "bad" else bad
+        if is_out_of_time():
+            break
+        last_seemly = max(seemly.intersection(between), default=-1)
+        later = [each for each in between if each > last_seemly]
+        build = later[len(later) // 2] if later else last_seemly
+        if seems_good and later and len(between) > 1 and seems_good(build):
+            seemly.add(build)
+            continue
+        probes.append(step := probe(build))
+        good = build if step.verdict == "good" else good
+        bad = build if step.verdict == "bad" else bad
+        if step.verdict == "bad" and build in seemly:
+            seems_good, seemly = None, set()  # it may be blind to the bug in these builds
     return Bisection(list(range(good + 1, bad + 1)), probes)

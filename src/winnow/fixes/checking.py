@@ -37,6 +37,9 @@ replays them only when something has gone wrong on the new one:
 - A very long ending looks for a timer that fires later. It lasts for as long as the clock can skip
   in some real seconds.
 
+Idle time is skipped on both builds, if the recording or the old build shows that the bug comes
+with that. The new build must then pass the result in real time too, which is one more neighbour.
+
 A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
 It judges by the same rules, and takes two rounds for a dependable result.
 """
@@ -252,6 +255,8 @@ class BugCheck:
             return max(pairs, assurance.least_clean, to_count)
         if not self._is_needed(trial):
             return 0
+        if trial.kind == "real-time" and not any(it.skipped_s for it in self._result.of_new):
+            return 0
         if trial.kind == "longer-ending":
             # On a crowded machine it may never count. The verdict then names a shorter ending.
             spoilt = (each for each in trial.new if each.outcome == "inconclusive")
@@ -280,7 +285,7 @@ class BugCheck:
         if self._obstacle:
             return "inconclusive", self._obstacle
         if self.wanted():
-            return "inconclusive", "the time ran out before it had had enough replays"
+            return "inconclusive", f"the time ran out, {self._so_far()}"
         if doubt := next(filter(None, self._doubts()), ""):
             return "inconclusive", doubt
         old, new = count(self._result.of_old), self._result.chances_in(self._result.of_new)
@@ -293,6 +298,16 @@ class BugCheck:
         checks = round(1 / (1 - self._assurance.confidence))
         odds = f"a build with the bug unchanged passes less than once in {checks:,} checks"
         return "fixed", "; ".join([grounds, odds, *self._limits()])
+
+    def _so_far(self) -> str:
+        old, new = count(self._result.of_old), count(self._result.of_new)
+        related = sum(count(each.of_new).clean for each in self._others)
+        return (
+            f"with at least {counted(self.replays_left, 'replay')} still to make (it has passed "
+            f"{counted(new.clean, 'replay')} of the {self._result.name}, where the old build "
+            f"failed in {old.reproduced} of {old.conclusive}, "
+            f"and {counted(related, 'related run')})"
+        )
 
     def _limits(self) -> Iterator[str]:
         """Says what a verdict of "fixed" does not cover."""
@@ -340,7 +355,7 @@ class BugCheck:
         old, passed = count(result.of_old), result.chances_in(result.of_new)
         is_too_rare = old.reproduced < self._assurance.hits_needed
         doubt = self._doubt_about(result)
-        if is_too_rare and (not doubt or 2 * passed >= len(result.new)):
+        if is_too_rare and (not doubt or 2 * passed >= len(result.of_new)):
             why = f" ({old.complaint})" if old.replays > 2 * (old.reproduced + old.clean) else ""
             return (
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"

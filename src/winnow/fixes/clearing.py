@@ -1,7 +1,8 @@
 """Runs the replays that are needed to check one build for some bugs; checking.py decides which.
 
 The replays go in rounds, and each round includes every bug that is still undecided. So when time
-runs out, every bug has been tried, and all about equally.
+runs out, every bug has been tried, and all about equally. A lone bug asks for all that it needs at
+once, so that no core waits for a long replay to end, and its first hit ends the round.
 """
 
 import math
@@ -26,8 +27,9 @@ from winnow.fixes.neighbourhood import (
     with_delays,
     with_many_delays,
 )
-from winnow.fixes.pairs import PairedReplays, hits_among
+from winnow.fixes.pairs import PairedReplays, Skipping, hits_among
 from winnow.fixes.replaying import (
+    UNMADE,
     FailingTrace,
     Replayable,
     ReplayOrder,
@@ -43,10 +45,11 @@ from winnow.replay.plan import PLAN
 from winnow.trace.events import Trace
 from winnow.trace.targets.target import Target
 
-# A round has this many replays for each that can run at once. With fewer, the quick ones would
-# wait for the slow ones. With more, many would be made after the hit that settles the matter.
-# A later round may be as large as all before it, since a hit has become unlikely by then.
+# A round of several bugs has this many replays for each that can run at once. With fewer, the quick
+# ones would wait for the slow ones. With no deadline, a round may be as large as all before it.
 _ROUND_IN_SLOTS = 4
+_REPLAYS_AT_A_GLANCE = 2
+_WORTH_SKIPPING_S = 1.0  # of idle time in a replay
 
 
 class Pace(NamedTuple):
@@ -134,20 +137,28 @@ def _compare(
             orders[trial, False] = ReplayOrder(trace, build)
             yield trial
 
+    def order_for(check: BugCheck, trial: PairedReplays, is_old: bool) -> ReplayOrder:
+        # If the check has gone on after a hit in this trace, that may be another bug's.
+        is_decisive = not (is_old or hits_among(trial.new))
+        order = orders[trial, is_old]._replace(real_time=trial.needs_real_time)
+        return order._replace(check=check, is_decisive=is_decisive)
+
     checks = {bug: BugCheck(trials_of(bugs[bug]), assurance, pace.is_hurried) for bug in bugs}
     so_far = 0
     while wishes := {each: wish for each in checks.values() if (wish := each.wanted())}:
         pace.announce(sum(each.replays_left for each in wishes))
         # With a deadline the rounds stay small, since it is looked at only between them.
         size = max(_ROUND_IN_SLOTS * site.at_once, so_far if deadline_s == math.inf else 0)
-        share = math.ceil(size / len(wishes))
-        wanted = [*chain.from_iterable(each[:share] for each in wishes.values())]
+        share = math.ceil(size / len(wishes)) if len(wishes) > 1 else None
+        wanted = [(check, *each) for check, wish in wishes.items() for each in wish[:share]]
         so_far += len(wanted)
-        made = runs_for(site, [orders[each] for each in wanted])
-        for (trial, is_old), runs in zip(wanted, made, strict=True):
-            (trial.old if is_old else trial.new).append(worst_of(runs, trial.violation)[1])
-            trial.has_troubled_its_own_judge |= not is_old and runs[-1].is_unknown
-        if time.monotonic() >= deadline_s:
+        made = runs_for(site, [order_for(*each) for each in wanted])
+        for (_, trial, is_old), runs in zip(wanted, made, strict=True):
+            worst = worst_of(runs, trial.violation)[1]
+            if worst.outcome == "reproduced" or not any(each is UNMADE for each in runs):
+                (trial.old if is_old else trial.new).append(worst)
+                trial.has_troubled_its_own_judge |= not is_old and runs[-1].is_unknown
+        if time.monotonic() >= deadline_s or all(runs[0] is UNMADE for runs in made):
             break
     return checks
 
@@ -158,8 +169,23 @@ def check_build(
     site: ReplaySite,
     assurance: Assurance,
     pace: Pace = Pace(),  # noqa: B008 (frozen)
+    budget_s: float = math.inf,
 ) -> FixReport:
-    return check_bugs({"bug": traces}, build, site, assurance, pace=pace)["bug"]
+    return check_bugs({"bug": traces}, build, site, assurance, budget_s, pace)["bug"]
+
+
+def seems_free_of(trace: FailingTrace, build: Target, site: ReplaySite) -> bool:
+    """Whether a few replays on `build` all miss the bug. That proves nothing."""
+    order = ReplayOrder(trace, build, real_time=_skipping_for(trace) == "never", is_decisive=True)
+    return not hits_among(site.run([order] * _REPLAYS_AT_A_GLANCE))
+
+
+def _skipping_for(trace: FailingTrace) -> Skipping:
+    """A recording that was made in skipped time has shown that its bug comes with that."""
+    skipped_s = trace.cover.summary.skipped_s
+    if max(skipped_s, trace.cover.header.target.check.grace_s) < _WORTH_SKIPPING_S:
+        return "never"
+    return "always" if skipped_s else "on-trial"
 
 
 def rounds_that_hits_took(result: Trace) -> int | None:
@@ -181,7 +207,12 @@ def _with_neighbours(
     """
     result = next(traces)
     of_result = PairedReplays(result.name, result.violation, is_minimal=result.is_minimal)
+    of_result.skipping = _skipping_for(result)
     yield result, of_result
+    name = f"{result.name} with no time skipped"
+    unskipped = PairedReplays(name, result.violation, of_result, kind="real-time")
+    unskipped.is_minimal = result.is_minimal
+    yield result, unskipped
     trace = result.decoded
     own_plan = Replayer(trace).whole_plan()
     few_rounds = rounds_that_hits_took(trace) if own_plan.repeat > 1 else None
@@ -205,6 +236,7 @@ def _with_neighbours(
             is_minimal=each.is_minimal,
             is_original=not each.is_minimal,
             source=each.source,
+            skipping=_skipping_for(each),
         )
         yield each, replays
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.

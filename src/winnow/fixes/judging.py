@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build, failed_build, with_time_to_start
 from winnow.fixes.evidence import unless_blind
-from winnow.fixes.replaying import ReplayOrder, ReplaySite
-from winnow.replay.attempt import Attempt
+from winnow.fixes.replaying import UNMADE, ReplayOrder, ReplaySite
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import Cover
 from winnow.trace.targets.target import Judging, Target
@@ -96,6 +96,7 @@ def runs_for(site: ReplaySite, orders: Sequence[ReplayOrder]) -> list[list[Attem
         (index, order._replace(build=variant))
         for index, order in enumerate(orders)
         if order.build and not order.is_control and made[index][0].outcome != "reproduced"
+        if made[index][0] is not UNMADE
         for variant in under_each_judge(order.trace.cover.header.target, order.build)[1:]
     ]
     attempts = site.run([order for _, order in further]) if further else []
@@ -104,13 +105,18 @@ def runs_for(site: ReplaySite, orders: Sequence[ReplayOrder]) -> list[list[Attem
     return made
 
 
-def replay_in_turn(replayers: Sequence[Replayer], sought: Violation | None, log: Path) -> Attempt:
+def replay_in_turn(
+    replayers: Sequence[Replayer], sought: Violation | None, log: Path, last_input: int | None
+) -> Attempt:
     """Makes one replay under each judge here, and leaves the log of the worst at `log`."""
     logs = [log.with_suffix(f".judge-{number}") for number in range(len(replayers))]
     attempts: list[Attempt] = []
+    kept = None
+    if last_input is not None:
+        kept = Subsequence(tuple(it for it in replayers[0].planner.numbers if it <= last_input))
     for replayer, path in zip(replayers, logs, strict=True):
         if not any(each.outcome == "reproduced" for each in attempts):
-            attempts.append(replayer.attempt(None, path))
+            attempts.append(replayer.attempt(kept, path))
     index, worst = worst_of(attempts, sought)
     if logs[index].exists():  # a run that could not start has none
         logs[index].replace(log)

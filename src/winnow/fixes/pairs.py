@@ -18,7 +18,7 @@ from winnow.trace.sameness import has_only_other_causes, is_similar_crash, may_b
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
 
-NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending"]
+NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending", "real-time"]
 
 # A trace is given up when fewer than about one in so many of its replays tell anything.
 PATIENCE = 6
@@ -26,6 +26,11 @@ PATIENCE = 6
 _MOST_FALSE_STARTS = 2
 # When the new build goes wrong in some other way, the old one gets so many replays to do so too.
 SECOND_LOOK = 12
+# Time is skipped for as long as the old build fails about once in so many replays with it.
+_SKIPPING_PATIENCE = 4
+
+# How the replays of a trace treat idle time. "on-trial" skips it unless that seems to hide the bug.
+Skipping = Literal["never", "on-trial", "always"]
 
 
 @dataclass(eq=False)
@@ -49,6 +54,7 @@ class PairedReplays:
     source: Source = Source()  # noqa: RUF009 (frozen)
     check: Check = Check(())  # noqa: RUF009 (frozen); the judge's
     changed_clients: frozenset[int] = frozenset()  # of the result: see clients.py
+    skipping: Skipping = "never"  # a variation of the result always skips, whatever this says
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
     has_troubled_its_own_judge: bool = False  # even that could not judge a run of the new build
@@ -59,6 +65,24 @@ class PairedReplays:
         return self.result is None or self.has_other_seeds
 
     @property
+    def needs_real_time(self) -> bool:
+        """Whether its next replays must wait out idle time, on both builds."""
+        return self.skipping == "never" or self._may_skipping_hide_the_bug
+
+    @property
+    def _may_skipping_hide_the_bug(self) -> bool:
+        if self.skipping != "on-trial":
+            return False
+        skipped = count([each for each in self.old if each.skipped_s])
+        return skipped.conclusive >= _SKIPPING_PATIENCE * (skipped.reproduced + 1)
+
+    def _telling(self, attempts: list[Attempt]) -> list[Attempt]:
+        """Leaves out the clean replays in skipped time, if that may be why they are clean."""
+        if not self._may_skipping_hide_the_bug:
+            return attempts
+        return [it for it in attempts if not (it.skipped_s and count([it]).clean)]
+
+    @property
     def of_old(self) -> list[Attempt]:
         """Lists the old build's replays as they count.
 
@@ -66,12 +90,13 @@ class PairedReplays:
         failing ones would inflate the bug's rate.
         """
         starved = Attempt("inconclusive", "", reason="the machine is overloaded")
-        return [starved if each.was_starved else self._as_counted(each) for each in self.old]
+        made = self._telling(self.old)
+        return [starved if each.was_starved else self._as_counted(each) for each in made]
 
     @property
     def of_new(self) -> list[Attempt]:
         """Lists the new build's replays as they count."""
-        return [*map(self._as_counted, self.new)]
+        return [*map(self._as_counted, self._telling(self.new))]
 
     @property
     def hits(self) -> list[Attempt]:

@@ -3,11 +3,15 @@
 On a farm, farm/rechecks does that instead.
 """
 
+import math
 import os
+import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property, partial
+from itertools import filterfalse
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -30,6 +34,10 @@ from winnow.trace.violation import Violation
 
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
+_LOOK_AT_CORES_S = 0.1
+
+# Stands for a replay that was left out or stopped, since it was needless or the time was up.
+UNMADE = Attempt("inconclusive", "", reason="it was not made", has_run=False)
 
 
 @dataclass(frozen=True, eq=False)
@@ -114,6 +122,10 @@ class ReplayOrder(NamedTuple):
     trace: Replayable
     build: Target | None  # None for the one that the trace carries
     is_control: bool = False
+    real_time: bool = True  # a variation of a result skips idle time all the same
+    # If this replay reproduces the bug, the site may leave out all other orders of this `check`.
+    is_decisive: bool = False
+    check: object = None
 
     def __str__(self) -> str:
         by = self.build.judging.by if self.build and self.build.judging else "recorded"
@@ -129,24 +141,41 @@ class ReplaySite(Protocol):
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         """Runs each replay, and returns their outcomes in the same order.
 
-        A replay that hangs, dies or cannot be started is inconclusive.
+        A replay that hangs, dies or cannot be started is inconclusive. One that is left out is
+        `UNMADE`.
         """
 
 
-def default_jobs() -> int:
-    """Chooses how many replays to run at once: one for every four idle cores, since a replay that
-    is short of CPU does not count.
-    """
-    return max(1, int(len(os.sched_getaffinity(0)) - os.getloadavg()[0]) // 4)
+def _idle_cores() -> int:
+    """Measures how many of the cores that this process may use are idle. It gives at least 1."""
+
+    def busy_s() -> float:
+        names = {f"cpu{core}" for core in cores}
+        rows = (row.split() for row in Path("/proc/stat").read_text().splitlines())
+        # The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+        ticks = sum(int(row[at]) for row in rows if row[0] in names for at in (1, 2, 3, 6, 7, 8))
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+    cores = os.sched_getaffinity(0)
+    before_s, began_s = busy_s(), time.monotonic()
+    time.sleep(_LOOK_AT_CORES_S)
+    return max(1, round(len(cores) - (busy_s() - before_s) / (time.monotonic() - began_s)))
 
 
 class LocalReplays:
     def __init__(
-        self, jobs: int | None, tell: Callable[[ReplayOrder, Attempt], None] = lambda *_: None
+        self,
+        jobs: int | None,
+        tell: Callable[[ReplayOrder, Attempt], None] = lambda *_: None,
+        deadline_s: float = math.inf,
     ) -> None:
-        self.at_once = jobs or default_jobs()
-        self._crowding = Crowding()
+        """With no `jobs`, it begins with one replay on each idle core, and may grow to all cores.
+        At `deadline_s`, on the monotonic clock, it stops them all.
+        """
+        self.at_once = jobs or len(os.sched_getaffinity(0))
+        self._crowding = Crowding() if jobs else Crowding(_idle_cores())
         self._tell = tell
+        self._deadline_s = deadline_s
         self._replayers: dict[Replayable, list[tuple[Target | None, Replayer]]] = {}
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
@@ -155,17 +184,26 @@ class LocalReplays:
         """
         replays = []
         for order in orders:
-            replayer = self._replayer_for(order)
+            # The processes share the analysis of a recording. Variations are small, and many.
+            if isinstance(order.trace, FailingTrace):
+                self._replayer_for(order)
             run_limit_s = _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds
             run_limit_s *= most_rounds_of(order.trace.cover)
-            # In real time, since a verdict on a fix must not depend on skipping idle time.
-            replay = partial(replayer.attempt, real_time=True)
-            replays.append((replay, run_limit_s))
-        ended = {}
-        for number, attempt in side_by_side(replays, self.at_once, self._crowding):
-            ended[number] = attempt
+            replays.append((partial(self._attempt, order), run_limit_s))
+        attempts, decided = [UNMADE] * len(orders), set[object]()
+
+        def is_wanted(number: int) -> bool:
+            return orders[number].check not in decided and time.monotonic() < self._deadline_s
+
+        for number, attempt in side_by_side(replays, self.at_once, self._crowding, is_wanted):
+            attempts[number] = attempt
+            if orders[number].is_decisive and attempt.outcome == "reproduced":
+                decided.add(orders[number].check)
             self._tell(orders[number], attempt)
-        return [ended[number] for number in range(len(orders))]
+        return attempts
+
+    def _attempt(self, order: ReplayOrder) -> Attempt:
+        return self._replayer_for(order).attempt(real_time=order.real_time)
 
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
         known = self._replayers.setdefault(order.trace, [])
@@ -180,24 +218,32 @@ def side_by_side(
     replays: Sequence[tuple[Callable[[], Attempt], float]],
     at_once: int,
     crowding: Crowding | None = None,
+    is_wanted: Callable[[int], bool] = lambda _index: True,
 ) -> Iterator[tuple[int, Attempt]]:
     """Runs replays in other processes, and yields the index and the outcome of each as it ends.
 
     Each replay comes with the seconds after which it is taken to hang. Fewer than `at_once` run at
     a time while they are short of CPU, which `crowding` remembers from one call to the next.
+    A replay that is no longer wanted is stopped, or never started.
     """
-    started = running = 0
+    waiting, running = deque(range(len(replays))), set[int]()
     crowding = crowding or Crowding()
     # The pool tells its processes which replay to run by a subsequence, so that holds the index.
     with closing(Pool(lambda index, *_: replays[index.inputs[0]][0]())) as pool:
-        while started < len(replays) or running:
-            while started < len(replays) and running < crowding.slots(at_once):
-                pool.start(started, Subsequence((started,)), Path(), replays[started][1])
-                started, running = started + 1, running + 1
+        while True:
+            for index in [*filterfalse(is_wanted, running)]:
+                pool.stop(index)
+                running.remove(index)
+            while waiting and len(running) < crowding.slots(at_once):
+                if is_wanted(index := waiting.popleft()):
+                    pool.start(index, Subsequence((index,)), Path(), replays[index][1])
+                    running.add(index)
+            if not running:
+                return
             ended = pool.collect(timeout_s=1.0)
             for attempt in ended.values():
-                crowding.learn(attempt.was_starved, running)
-            running -= len(ended)
+                crowding.learn(attempt.was_starved, len(running))
+            running -= ended.keys()
             yield from ended.items()
 
 

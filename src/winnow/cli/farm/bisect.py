@@ -1,7 +1,9 @@
 """`winnow bisect`: finds the first commit, or the first of some builds, that has a bug."""
 
 import tempfile
+import time
 from collections.abc import Callable
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -58,6 +60,7 @@ def bisect(
     judge: JudgeOption = None,
     env: EnvOption = None,
     confidence: fixes.ConfidenceOption = DEFAULT_CONFIDENCE,
+    max_seconds: fixes.MaxSecondsOption = None,
     jobs: fixes.JobsOption = None,
 ) -> None:
     """Find the commit, or the first of some builds, that brought a bug in.
@@ -67,11 +70,11 @@ def bisect(
     has the trace's name. With neither --good nor TARGETs, it bisects the farm's builds on its
     workers.
 
-    Each build is judged as by `winnow fixed`, and one that is inconclusive or does not build is
-    passed over. It exits with 4 if the newest does not show the bug, if the commit that was called
-    good does, or if more than one may have brought it in.
+    A build is blamed only if the one before it passes as by `winnow fixed`. One that is
+    inconclusive or does not build is passed over. It exits with 4 if the newest does not show the
+    bug, if the commit that was called good does, or if more than one may have brought it in.
     """
-    from winnow.fixes.clearing import check_build
+    from winnow.fixes.clearing import check_build, seems_free_of
     from winnow.fixes.commits import Repository
     from winnow.fixes.comparable import comparable_build
     from winnow.fixes.judging import judged_by
@@ -79,15 +82,20 @@ def bisect(
     if (good and builds) or (not good and (target or build_command or bad != "HEAD")):
         raise BadInputError("give either the builds, or --good REV for a git repository")
     assurance, named = Assurance(confidence), load_target_with(judge, None) if judge else None
+    deadline_s = fixes.deadline_after(max_seconds)
     if not (good or builds):
-        found, names = _bisect_stored(bug, assurance, named)
+        found, names = _bisect_stored(bug, assurance, named, deadline_s)
         return _finish(found, names, names, has_good=True)
     traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0, to_run_here=True)
     recorded = traces.found[0].cover.header.target
-    site = fixes.replays_here(jobs)
+    site = fixes.replays_here(jobs, deadline_s)
 
     def check(build: Target) -> FixReport:
-        return check_build(traces, judged_by(named, build), site, assurance)
+        left_s = deadline_s - time.monotonic()
+        return check_build(traces, judged_by(named, build), site, assurance, budget_s=left_s)
+
+    def seems_good(build: Target) -> bool:
+        return seems_free_of(traces.found[0], judged_by(named, build), site)
 
     if not good:
         names = [str(each) for each in builds or ()]
@@ -95,38 +103,59 @@ def bisect(
         for each in targets:
             comparable_build(recorded, each)  # refuses it before any replay
 
-        def check_build_at(at: int) -> FixReport:
+        @lru_cache(maxsize=1)
+        def build_at(at: int) -> Target:
             note(f"{names[at]}:")
-            return check(targets[at])
+            return targets[at]
 
-        return _finish(bisecting.bisect(len(targets), check_build_at), names, names)
+        found = bisecting.bisect(
+            len(targets),
+            lambda at: check(build_at(at)),
+            lambda at: seems_good(build_at(at)),
+            lambda: time.monotonic() >= deadline_s,
+        )
+        return _finish(found, names, names)
     with tempfile.TemporaryDirectory(prefix="winnow-bisect-") as scratch, interrupted_by_sigterm():
         repository = Repository(Path.cwd(), Path(scratch))
         path = repository.path_of(target) if target else repository.find_target(recorded)
 
         doubts: dict[str, str] = {}
 
+        # Only the last commit that was built can be run, since a build may install its program.
+        @lru_cache(maxsize=1)
         def load(commit: str) -> Target:
+            note(f"{repository.describe(commit)}:")
             place = repository.build(commit, path, build_command)
             built = load_target_with(place, env)
             doubts[commit] = repository.doubt_about(place, built, build_command)
             return built
 
-        found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
+        found, commits = _bisect_commits(
+            repository,
+            (good, bad),
+            lambda commit: check(load(commit)),
+            lambda commit: seems_good(load(commit)),
+            deadline_s,
+        )
         words = [*map(repository.describe, commits)]
         doubt = doubts.get(commits[0], "") if found.suspects == [0] else ""
     return _finish(found, commits, words, has_good=True, doubt=doubt)
 
 
 def _bisect_commits(
-    repository: "Repository", good: str, bad: str, check: Callable[[str], FixReport]
+    repository: "Repository",
+    span: tuple[str, str],
+    check: Callable[[str], FixReport],
+    seems_good: Callable[[str], bool],
+    deadline_s: float,
 ) -> tuple[Bisection, list[str]]:
-    """Bisects the git commits from `good` to `bad`, and returns the outcome and the commits
+    """Bisects the git commits from a good one to a bad one, and returns the outcome and the commits
     searched.
 
     If a merge is to blame, it goes on into the merged branch. A commit is blamed only if its own
     parent was found good, so the commit that is called good is not trusted.
     """
+    good, bad = span
     commits = repository.leading_to(repository.commit_of(bad), after=repository.commit_of(good))
     if not commits:
         raise BadInputError(f"{bad} has no commit that {good} lacks (is --good the older one?)")
@@ -134,15 +163,26 @@ def _bisect_commits(
 
     def check_commit(commit: str) -> FixReport:
         if commit not in reports:
-            note(f"{repository.describe(commit)}:")
             try:
                 reports[commit] = check(commit)
             except BadInputError as error:
                 reports[commit] = FixReport("inconclusive", str(error))
         return reports[commit]
 
+    def is_worth_passing(commit: str) -> bool:
+        try:
+            return commit not in reports and seems_good(commit)
+        except BadInputError as error:
+            reports[commit] = FixReport("inconclusive", str(error))
+            return False
+
     def search(among: list[str]) -> Bisection:
-        return bisecting.bisect(len(among), lambda at: check_commit(among[at]))
+        return bisecting.bisect(
+            len(among),
+            lambda at: check_commit(among[at]),
+            lambda at: is_worth_passing(among[at]),
+            lambda: time.monotonic() >= deadline_s,
+        )
 
     found = search(commits)
     while True:
@@ -192,7 +232,7 @@ def _finish(
 
 
 def _bisect_stored(
-    bug: str, assurance: Assurance, judge: Target | None
+    bug: str, assurance: Assurance, judge: Target | None, deadline_s: float
 ) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
@@ -210,7 +250,7 @@ def _bisect_stored(
         stored = stored[: places[found.fixed_build.digest]]
     if not stored:
         raise BadInputError(f"the farm has no build of {found.target} to try (nights store theirs)")
-    site = FarmReplays(fixes.with_workers(client))
+    site = FarmReplays(fixes.with_workers(client), deadline_s=deadline_s)
     _, bisection = bisect_stored(client, found, stored, site, assurance, judge=judge)
     return bisection, [str(each.build) for each in stored]
 

@@ -1,5 +1,6 @@
 """`winnow fixed`, which checks a fix, and the code that `regress` and `bisect` share with it."""
 
+import math
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -26,18 +27,22 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
+_WORKERS_TO_HURRY = 14  # or cores: the pairs of a dependable result can then all run at once
 _TELL_EVERY_S = 3.0
 
 BugArgument = Annotated[
     str, typer.Argument(metavar="BUG", help="A result's file, or the id of a bug on the farm.")
 ]
 JobsOption = Annotated[
-    int | None, options.jobs_option("Replays at a time. Default: one for 4 idle cores.")
+    int | None, options.jobs_option("Replays at a time. Default: one for each idle core.")
 ]
 ConfidenceOption = Annotated[
     float,
     typer.Option(min=0.5, max=0.999999, metavar="P", help="How sure a pass must be to be right."),
+]
+MaxSecondsOption = Annotated[
+    float | None,
+    typer.Option(min=0, metavar="S", help="Stop replaying after this long. That clears no build."),
 ]
 TimesOption = Annotated[
     int, typer.Option(min=1, metavar="N", help="Clean replays to ask for, at the least.")
@@ -65,6 +70,7 @@ def fixed(
     ] = False,
     confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
     times: TimesOption = 1,
+    max_seconds: MaxSecondsOption = None,
     # The farm's workers replay side by side; that gain was not measured. It is off because it
     # uploads the build, and needs a farm with workers to spare. Turn it on if the check is too slow
     # here. See journal/builds-and-reopening.md.
@@ -92,7 +98,7 @@ def fixed(
     from winnow.fixes.replaying import LocalReplays, original_of
     from winnow.trace.file import read_trace_bytes
 
-    began_s = time.monotonic()
+    began_s, deadline_s = time.monotonic(), deadline_after(max_seconds)
     target = options.load_target_with(target_path, env, build)
     judged = under(judge, target)
     traces, bug_id = traces_of(
@@ -110,18 +116,20 @@ def fixed(
         comparable_build(trace.cover.header.target, judged)  # refuses it before any replay
     options.prepare_junit(junit)
     progress = _Progress()
+    site: ReplaySite
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
         client = with_workers(connect())
-        pace = Pace(client.farm().workers >= _WORKERS_TO_HURRY, progress.expect)
-        site = FarmReplays(client, tell=progress.count)
-        finding = check_build(traces, judged, site, assurance, pace)
+        site = FarmReplays(client, deadline_s=deadline_s, tell=progress.count)
+        workers = client.farm().workers
     else:
         options.install_aloud(comparable_build(recorded, judged))
         options.install_aloud(recorded)
-        here = LocalReplays(jobs, lambda *_: progress.count(1))
-        finding = check_build(traces, judged, here, assurance, Pace(announce=progress.expect))
+        site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
+        workers = site.at_once
+    pace = Pace(workers >= _WORKERS_TO_HURRY, progress.expect)
+    finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
     if bug_id is not None:
         finding = _tell_the_farm(
@@ -146,7 +154,11 @@ class _Progress:
         self._ended, now_s = self._ended + ended, time.monotonic()
         if now_s >= self._told_s + _TELL_EVERY_S and self._total > 1:
             self._told_s, total = now_s, max(self._total, self._ended)
-            note(f"{now_s - self._began_s:4.0f} s: {self._ended} of about {total} replays")
+            note(f"{now_s - self._began_s:4.0f} s: {self._ended} of at least {total} replays")
+
+
+def deadline_after(max_seconds: float | None) -> float:
+    return math.inf if max_seconds is None else time.monotonic() + max_seconds
 
 
 def under(judge: Path | None, build: Target) -> Target:
@@ -201,11 +213,13 @@ def traces_of(
     return traces, found.bug
 
 
-def replays_here(jobs: int | None) -> "ReplaySite":
+def replays_here(jobs: int | None, deadline_s: float = math.inf) -> "ReplaySite":
     from winnow.fixes.replaying import LocalReplays
 
     return LocalReplays(
-        jobs, lambda order, attempt: note(f"{order}: {attempt.outcome} in {attempt.seconds:.1f} s")
+        jobs,
+        lambda order, attempt: note(f"{order}: {attempt.outcome} in {attempt.seconds:.1f} s"),
+        deadline_s,
     )
 
 

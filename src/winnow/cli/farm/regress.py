@@ -53,6 +53,7 @@ def regress(
     seconds: Annotated[
         float, typer.Option(min=0, metavar="S", help="Begin no more replays after this long.")
     ] = 1800,
+    max_seconds: fixes.MaxSecondsOption = None,
     on_farm: Annotated[
         bool | None,
         typer.Option("--on-farm/--here", help="Default: the farm's workers for a farm's bugs."),
@@ -76,7 +77,8 @@ def regress(
     from winnow.farm.rechecks.originals import after_a_glance_at_originals
     from winnow.fixes.clearing import check_bugs
 
-    began_s = time.monotonic()
+    began_s, deadline_s = time.monotonic(), fixes.deadline_after(max_seconds)
+    seconds = min(seconds, deadline_s - began_s)
     target = options.load_target_with(target_path, env, build)
     bugs = {} if results else _fixed_bugs(connect())
     traces, others = (_traces_in(results), []) if results else _traces_of(connect(), bugs, target)
@@ -86,12 +88,13 @@ def regress(
     if bugs and not all(may_be_compared(each, target) for each in recorded):
         judged = _of_any_project(judged)
     if traces and (on_farm or (on_farm is None and not results)):
-        site = _farm_site(connect(), target, bool(on_farm), began_s + seconds + _OVERRUN_S)
+        latest_s = min(began_s + seconds + _OVERRUN_S, deadline_s)
+        site = _farm_site(connect(), target, bool(on_farm), latest_s)
     if traces and site is None:
         options.install_aloud(target)
         if not results:
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
-    site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
+    site, assurance = site or fixes.replays_here(jobs, deadline_s), Assurance(confidence, times)
     found = check_bugs(traces, judged, site, assurance, began_s + seconds - time.monotonic())
     if bugs:
         found = after_a_glance_at_originals(connect(), bugs, found, judged, site, began_s + seconds)

@@ -56,6 +56,9 @@ def replay(
     ] = None,
     judge: JudgeOption = None,
     real_time: RealTimeFlag = False,
+    last_input: Annotated[
+        int | None, typer.Option(min=-1, metavar="N", help="Leave out the inputs after input N.")
+    ] = None,
     logs: Annotated[
         Path | None,
         typer.Option(
@@ -117,7 +120,8 @@ def replay(
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayers)
         limit_s *= most_rounds_of(trace)
-        replays = [(partial(replay_in_turn, replayers, sought, path), limit_s) for path in paths]
+        replay_one = partial(replay_in_turn, replayers, sought, last_input=last_input)
+        replays = [(partial(replay_one, path), limit_s) for path in paths]
         in_this_process = enumerate(replay() for replay, _ in replays)
         ended = side_by_side(replays, at_once) if at_once > 1 else in_this_process
         for index, attempt in ended:
@@ -156,6 +160,7 @@ def replay(
     result = {
         "verdict": verdict.name,
         "replays": times,
+        "recorded": sought,
         **{name: outcomes[name] for name in ("reproduced", "missed", "inconclusive")},
         "seconds": round(time.monotonic() - began_s, 3),
         "attempts": [_fields(attempt) for attempt in attempts],

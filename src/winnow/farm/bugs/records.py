@@ -88,6 +88,7 @@ class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
     times: Annotated[int, Meta(ge=1, le=MAX_REPLAYS_IN_A_JOB)]
     build: StoredBuild | None = None  # by default, the one that the trace carries
     cores: Annotated[int, Meta(ge=1, le=64)] = 1  # for each replay
+    real_time: bool = True  # or else idle time is skipped
 
 
 class Bug(Struct, frozen=True, kw_only=True):

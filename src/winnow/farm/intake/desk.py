@@ -444,7 +444,9 @@ class Frontend:
             group=jobs.REPLAYS,
             cores=wanted.cores,
             trace=wanted.trace,
-            replaying=jobs.Replaying(wanted.times, stored.blob if stored else None),
+            replaying=jobs.Replaying(
+                wanted.times, stored.blob if stored else None, wanted.real_time
+            ),
             team=commission.team,
             priority=commission.priority,
             submitted_by=by,

@@ -144,9 +144,9 @@ class ReplayRun(LoggedRun):
         elif not self._missing or place.is_among(self._barred_from_replaying()):
             return None
         self._record(Started(number, _WHOLE))
-        # A verdict on a fix is about the real thing, as a certificate is, so no time is skipped.
-        replay = Replay(self._trace, number, _WHOLE, keep_log=True, is_whole=True, real_time=True)
-        return replace(replay, build=self._wanted.build), REPLAY_LIMIT_S
+        replay = Replay(self._trace, number, _WHOLE, keep_log=True, is_whole=True)
+        replay = replace(replay, build=self._wanted.build, real_time=self._wanted.real_time)
+        return replay, REPLAY_LIMIT_S
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         """Counts the retries that were made. One that was stopped or lacked a file was not."""
@@ -172,7 +172,7 @@ class ReplayRun(LoggedRun):
                     (_WHOLE, attempt),
                     is_whole=True,
                     build=work.build,
-                    real_time=True,
+                    real_time=self._wanted.real_time,
                 )
                 self._audits.add((work, outcome), audit, self._makers[work.number])
             case _:

@@ -89,9 +89,12 @@ class FarmReplays:
         unsent = [*dict.fromkeys(each.trace for each in orders if each.trace not in self._blobs)]
         with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
             self._blobs.update(zip(unsent, threads.map(self._send, unsent), strict=True))
-        wanted = [(self._blobs[each.trace], stored[id(each.build)]) for each in orders]
+        wanted = [
+            ReplayRequest(self._blobs[it.trace], 1, stored[id(it.build)], real_time=it.real_time)
+            for it in orders
+        ]
         times = Counter(wanted)
-        requests = [ReplayRequest(blob, count, build) for (blob, build), count in times.items()]
+        requests = [replace(request, times=count) for request, count in times.items()]
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
         return [answers[each].pop(0) for each in wanted]
 
@@ -261,7 +264,7 @@ class FarmReplays:
         self._asked[request] += 1
         build = request.build.blob if request.build else "own"
         name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
-        name += f" {self._cores}"
+        name += f" {self._cores}" + " skipping" * (not request.real_time)
         key = uuid.uuid5(uuid.NAMESPACE_OID, name).hex
         job = self._client.start_replays(replace(request, cores=self._cores), key)
         # An earlier command with the same key gave this one up, so it is asked for again.

@@ -10,8 +10,9 @@ _STARVED_ALONE_TO_STOP_WAITING = 40
 
 
 class Crowding:
-    def __init__(self) -> None:
-        self._room = math.inf
+    def __init__(self, room: float = math.inf) -> None:
+        """`room` is how many replays may run at once at first."""
+        self._room = room
         self._starved_alone = 0
 
     @property
