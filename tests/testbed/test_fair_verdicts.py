@@ -445,7 +445,8 @@ def test_a_32_bit_tool_that_runs_after_the_start_up_rules_no_clock_jump_out(tmp_
 
 
 _EXIT, _PAUSE = 1, 29
-_STAMPS = "touch -d @$(date +%s) stamp"
+# Less a second, since the kernel's `time` lags behind the clock of `date` until its next tick.
+_STAMPS = "touch -d @$(($(date +%s) - 1)) stamp"
 
 
 def _reader_of_32_bits(folder: Path, otherwise: int) -> Path:
