@@ -63,7 +63,9 @@ def check(settings: str, folder: Path) -> str:
     definitions = [f"-D{each}" for each in (*defaults, *settings.split())]
     is_about_progress = "PROGRESS" in settings
     # The sorting of the stores is beyond Spin's own reduction of the states.
-    options = ["-O1", "-w", "-DNOREDUCE", *([] if is_about_progress else ["-DSAFETY"])]
+    options = ["-O2", "-w", "-DNOREDUCE"]
+    # To store states unpacked is quicker, but leaves no room for the marks of a search for cycles.
+    options += [] if is_about_progress else ["-DSAFETY", "-DNOCOMP"]
     shutil.copy(MODEL, folder)
     subprocess.run(["spin", *definitions, "-a", MODEL.name], cwd=folder, check=True)
     subprocess.run(["gcc", *options, "-o", "pan", "pan.c"], cwd=folder, check=True)
