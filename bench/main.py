@@ -216,20 +216,23 @@ def compare(result: bytes, case: Case | Found) -> str:
     if not kept.issuperset(case.cause):
         # Noise that is put in with no pauses may set the same bug off.
         if case.is_far or case.bug in HERONS_BUGS:  # only that bug is on, and it may leave no note
-            return "same bug" if _needs_the_bug(result, case) else "wrong"
+            return _try_without_the_bug(result, case)
         return "same bug" if culprit(result) == case.bug else "wrong"
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
 
 
-def _needs_the_bug(result: bytes, case: Case) -> bool:
-    """Whether the result comes back, and twice does not on the correct build."""
+def _try_without_the_bug(result: bytes, case: Case) -> str:
+    """It is of the same bug if it comes back, and twice passes on the correct build."""
     trace = parse_trace(result)
     correct = without_bugs(trace.header.target) if case.bug in HERONS_BUGS else kestrel()
-    outcomes = (Replayer(trace).attempt().outcome for _ in range(TRIES))
-    controls = (Replayer(trace, correct).attempt() for _ in range(2))
-    return "reproduced" in outcomes and all(
-        each.outcome == "missed" and not each.violation for each in controls
-    )
+    if "reproduced" not in (Replayer(trace).attempt().outcome for _ in range(TRIES)):
+        return "wrong: it did not come back"
+    for control in (Replayer(trace, correct).attempt() for _ in range(2)):
+        if control.violation:
+            return f"wrong: the correct build breaks {control.violation.invariant}"
+        if control.outcome != "missed":
+            return f"unjudged: {control.reason}"
+    return "same bug"
 
 
 def keep_for_audit(client: Client, found: Found, row: Row, label: str) -> None:

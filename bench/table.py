@@ -9,6 +9,7 @@ It compares times of different machines, so their clocks must agree.
 
 import argparse
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
@@ -18,6 +19,7 @@ from statistics import fmean, linear_regression, median
 import msgspec
 
 from bench import machines
+from bench.corpus import blind
 from bench.machines import TUNNEL, Machine, Sample
 from bench.main import MOST, Measurement, Row
 from bench.waits import chain_of, tasks_of
@@ -110,12 +112,13 @@ def requests(run: Measurement) -> str:
             size = "over" if attempt.inputs > LONG_REPLAY_INPUTS else "up to"
             waits_s[f"A replay of {size} {LONG_REPLAY_INPUTS} inputs"].append(attempt.seconds)
             added_s = attempt.ended_unix_s - attempt.started_unix_s - attempt.seconds
-            waits_s["What the farm adds to a replay"].append(added_s)
-            for activity in {"fetch", "load", "permit", "save"} & {*attempt.timing.seconds}:
-                waits_s[f"Of that, `{activity}`"].append(attempt.timing.seconds[activity])  # type: ignore[index]
+            waits_s["What the farm adds to a replay, in all"].append(added_s)
+            for activity, seconds in attempt.timing.seconds.items():
+                if activity in ("fetch", "load", "permit", "save"):
+                    waits_s[f"What the farm adds: `{activity}`"].append(seconds)
     rows = (
         [name, len(each), *(f"{rank(each, part):.2f}" for part in (0.5, 0.99, 1))]
-        for name, each in sorted(waits_s.items(), key=lambda item: item[0].startswith("Of"))
+        for name, each in sorted(waits_s.items())
     )
     text = table("Single requests, in seconds", ("", "Count", "Typical", "99%", "Worst"), rows)
     gb = sum(each.size_bytes for each in during) / 10**9
@@ -285,15 +288,12 @@ def _progress(row: Row, zero_s: float) -> Iterator[str]:
             yield f"{hit.inputs} ({(hit.ended_unix_s or 0) - zero_s:.0f})"
 
 
-def blind_search_s(inputs: int, causes: int, width: int, fixed_s: float, input_s: float) -> float:
-    """Each round cuts the inputs into as many equal blocks as let it try every choice of `causes`
-    of them at once, and goes on with the choice that hit. It is taken to need no second try."""
-    blocks = causes + 1
-    while math.comb(blocks + 1, causes) <= width:
-        blocks += 1
+def blind_search_s(inputs: int, width: int, fixed_s: float, input_s: float) -> float:
+    """Each round replays `width` random parts of what is left. They are so small that one of them,
+    on average, has all the hidden causes. It is taken that one always does."""
     seconds, left = 0.0, float(inputs)
-    while left > causes:
-        left *= causes / blocks
+    while left > blind.ROOM + 1:
+        left *= max(width, 2) ** (-1 / blind.ROOM)
         seconds += fixed_s + input_s * left
     return seconds
 
@@ -318,32 +318,32 @@ def limit(run: Measurement, farm: Farm) -> str:
         * max(map(result_s, certified)),
         "Write the result, as the quickest tenth did": chore_s("assemble"),
     }
-    told_s, slowest_s = sum(steps.values()), max(map(_wait_s, run.rows))
+    limit_s, slowest_s = sum(steps.values()), max(map(_wait_s, run.rows))
     rows = [[name, f"{seconds:.1f}"] for name, seconds in steps.items()]
-    rows.append(["**The limit: a search whose first guess is right**", f"**{told_s:.1f}**"])
-    far = [row for row in certified if row.is_far]
-    ended = [each for row in far for each in _attempts(row) if each.phases]
-    if len({each.inputs for each in ended}) > 1:
-        width = run.workers // len(far)
-        input_s, fixed_s = linear_regression(
-            *zip(*((e.inputs, e.seconds) for e in ended), strict=True)
-        )
-        inputs = round(median(row.status.original_inputs or 0 for row in far))
-        blind_s = told_s + blind_search_s(inputs, 3, width, fixed_s, input_s)
+    rows.append(["**The limit, if the first guess is right**", f"**{limit_s:.1f}**"])
+    if hidden := [row for row in certified if row.bug == blind.NAME]:
+        ended = [each for row in hidden for each in _attempts(row) if each.phases]
+        sizes, seconds = [each.inputs for each in ended], [each.seconds for each in ended]
+        input_s, fixed_s = linear_regression(sizes, seconds)
+        inputs = round(median(row.status.original_inputs or 0 for row in hidden))
+        width = run.workers // len(hidden)
+        search_s = blind_search_s(inputs, width, fixed_s, input_s)
+        limit_s += search_s
         words = (
-            f"With no guess: three places among {inputs} inputs, by {width} replays at a time "
-            f"of {fixed_s:.1f} s and {1000 * input_s:.0f} ms an input, as measured"
+            f"Find {blind.ROOM} of {inputs} inputs with no guess, by {width} replays at a time, "
+            f"each of {fixed_s:.1f} s and {1000 * input_s:.0f} ms an input"
         )
-        rows.append([words, f"{blind_s:.1f}"])
+        rows.append([words, f"{search_s:.1f}"])
+        rows.append(["**The limit, where no guess helps**", f"**{limit_s:.1f}**"])
     held_s = sum(row.worker_s for row in run.rows)
     words = f"The {held_s:,.0f} worker-seconds that were spent, spread over {run.workers} workers"
     rows.append([words, f"{held_s / run.workers:.1f}"])
-    rows.append(["**It took**", f"**{slowest_s:.1f}**, {slowest_s / told_s:.0f} times the limit"])
+    rows.append(["**It took**", f"**{slowest_s:.1f}**, {slowest_s / limit_s:.0f} times the limit"])
     return table("The time, beside the limit", ("", "Seconds"), rows)
 
 
 def results(run: Measurement) -> str:
-    answers = Counter(row.answer for row in run.rows)
+    answers = Counter(re.sub(r"\d+ extra", "with extra inputs", row.answer) for row in run.rows)
     certified = sum(row.wait_s is not None for row in run.rows)
     listed = ", ".join(f"{count} {answer}" for answer, count in answers.most_common())
     return f"{certified} of {len(run.rows)} were certified on {run.workers} workers: {listed}.\n"

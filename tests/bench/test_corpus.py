@@ -1,12 +1,13 @@
 import random
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pytest
 
-from bench.corpus import BUGS, kestrel, make_case, without_bug
+from bench.corpus import BUGS, blind, kestrel, make_case, without_bug
 from bench.corpus.cast import choose_cast
-from bench.corpus.far import PLOTS, CloseMotifs, choose_stage, spread
+from bench.corpus.far import PLOTS, CloseMotifs, blind_plot, choose_stage, spread
 from bench.corpus.noise import Noise
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
@@ -67,6 +68,22 @@ def test_close_noise_touches_a_far_causes_host_but_not_its_ports_or_link(bug: st
 
     first, *_, last = spread(len(PLOTS[bug](stage).parts), rng)
     assert last - first > 0.2
+
+
+def test_only_the_blind_cause_can_overfill_a_bucket() -> None:
+    topology, rng = load_topology("fat-tree:400"), random.Random(1)
+    stage = choose_stage(topology, choose_cast(topology, rng), rng)
+    plot = blind_plot(stage, topology, rng)
+    assert isinstance(plot.patch, partial)
+    buckets = blind.crowded_buckets(topology, plot.patch.keywords["salt"])
+
+    cause = {(line.a, line.b) for ((line,),) in plot.parts}
+    assert [len(cause.intersection(each)) for each in buckets].count(blind.ROOM + 1) == 1
+    kept = {*plot.kept.exclusive, stage.link}
+    assert cause <= kept
+    assert all(len(set(each) - kept) <= blind.ROOM for each in buckets)
+    (patched,) = set(plot.patch(kestrel()).files) - set(kestrel().files)
+    compile(patched.content, patched.path, "exec")
 
 
 def test_one_bug_can_be_switched_off_while_the_others_stay_on() -> None:
