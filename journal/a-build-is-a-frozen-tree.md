@@ -104,3 +104,8 @@ For `EXDEV` we weighed two more cures, and built neither. To answer a failed `re
 - A first version called a layer correct after a run if its list was unreadable. An old test showed that damage to the list then hid damage to a file. Now the layer is compared with its archive.
 - We meant to delete shared folders. Our own check of a farm counts the controllers' starts through one, and a user may get logs out in that way. They remain under the name `shared`.
 - To keep the working tree's path out of the build's hash was not enough. A farm compares a repeated request by its bytes, and would have refused a retry from another checkout. The path left the target together with the hiding.
+
+## Bare repositories
+
+A checkout's `.git` stays out of a build, since its configuration may hold a token. A bare clone has the same history and the same URL, but was kept because a program may use a repository as its data.
+To leave out all would break such a program, and to rewrite the configuration would still publish the history. So one is kept only if its configuration is much as `git init --bare` writes it: a few plain sections, with values of one short word. That leaves no room for a remote or a token. Images follow the same rule.

@@ -270,6 +270,7 @@ def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
     layout = """mkdir -p .git vendor/lib/.git submodule; echo kept > .gitignore
         echo token | tee .git/config vendor/lib/.git/config submodule/.git .git-credentials
         git init -q --separate-git-dir .repo apart; echo '#token' >> .repo/config
+        git init -q --bare mirror; git -C mirror remote add origin https://token@example.org/a
         rm -rf .repo/hooks
         ln -s .git/config settings; ln -s vendor/lib/.git history"""
     subprocess.run(["sh", "-ec", layout], cwd=project, check=True)
@@ -280,6 +281,11 @@ def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
         carried += zstandard.open(bundles.archive_of(bundle)).read()
     assert b"kept" in carried and b"token" not in carried
     assert {*target.judge_files} <= {each.path for each in target.files}
+
+
+def test_a_bare_repository_that_is_no_clone_is_kept_as_the_programs_data(tmp_path: Path) -> None:
+    subprocess.run(["git", "init", "-q", "--bare", tmp_path / "policies"], check=True)
+    assert "HEAD" in {each.name for each in archive.members_of(tmp_path)}
 
 
 def test_a_git_folder_is_refused_as_a_bundle(tmp_path: Path) -> None:

@@ -153,7 +153,9 @@ def test_layers_merge_as_in_a_container_and_write_nothing_outside(tmp_path: Path
 
 
 def test_a_checkout_in_an_image_loses_its_git(tmp_path: Path) -> None:
-    files = saved_image({"app/main": b"1", "app/.git/config": b"token", "app/lib/.git": b"2"})
+    clone = {"app/a/HEAD": b"", "app/a/objects/b": b"", "app/a/config": b'[remote "origin"]'}
+    checkout = {"app/main": b"1", "app/.git/config": b"token", "app/lib/.git": b"2"}
+    files = saved_image(checkout | clone)
     (tmp_path / "image.tar").write_bytes(tar_of(files))
     bundle, root = pack_image(tmp_path / "image.tar"), tmp_path / "root"
     archive.unpack(bundles.archive_of(bundle), root, bundle.unpacked_bytes)

@@ -7,6 +7,7 @@ harmless: each member must be new, and must lie in a real folder that the archiv
 
 import errno
 import os
+import re
 import shutil
 import stat
 import tarfile
@@ -26,6 +27,9 @@ MEMBER_BYTES = 4096
 # Traces are passed around and published, so no build has it, at any depth.
 GIT = ".git"
 GITS_NAMES = {GIT, ".git-credentials"}
+_OF_A_NEW_BARE_REPOSITORY = re.compile(
+    rb"\s*(\[(core|extensions|receive|gc)\]|(?!bare *= *false)\w+ *= *\w{1,8})?\s*", re.IGNORECASE
+)
 
 # Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
 _HEADER_BYTES = 2**15
@@ -58,12 +62,19 @@ def is_gits(path: Path, top: Path) -> bool:
 
 
 def _is_gits_own(path: str) -> bool:
-    """A checkout's `.git` may have another name. A bare repository may be a program's data."""
+    """A checkout's `.git` may have another name."""
     if os.path.isfile(f"{path}/HEAD") and os.path.isdir(f"{path}/objects"):  # noqa: PTH112, PTH113
         with suppress(OSError):
-            if b"bare = false" in Path(path, "config").read_bytes():
+            if is_a_copy_of_sources(Path(path, "config").read_bytes()):
                 return True
     return path.rpartition("/")[2] in GITS_NAMES
+
+
+def is_a_copy_of_sources(config: bytes) -> bool:
+    """Takes a repository's configuration. One just as `git init --bare` leaves it may be that of a
+    program's data. Any other belongs to a checkout or a clone, or has room for a token.
+    """
+    return not all(map(_OF_A_NEW_BARE_REPOSITORY.fullmatch, config.splitlines()))
 
 
 def inner_destination(link: Path, folder: Path) -> str | None:

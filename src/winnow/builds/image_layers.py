@@ -13,8 +13,9 @@ from pathlib import Path, PurePosixPath
 
 import zstandard
 
-from winnow.builds.archive import GITS_NAMES, MEMBER_BYTES
+from winnow.builds.archive import GITS_NAMES, MEMBER_BYTES, is_a_copy_of_sources
 
+_LONGEST_CONFIG_BYTES = 2**20
 _WHITEOUT, _OPAQUE = ".wh.", ".wh..wh..opq"
 # All runs share a bundle, so all may read its files. This file of it lists the private and sticky
 # permissions, which the first command in each copy of the image then sets (see reaper.py).
@@ -122,8 +123,16 @@ class MergedLayers:
         )
 
 
+def _is_a_clone(folder: _Node) -> bool:
+    config = folder.children.get("config") if {"HEAD", "objects"} <= {*folder.children} else None
+    if not (config and config.layer and config.member and config.member.isfile()):
+        return False
+    stream = config.layer.extractfile(config.member)
+    return bool(stream and is_a_copy_of_sources(stream.read(_LONGEST_CONFIG_BYTES)))
+
+
 def _below(folder: _Node, prefix: str) -> Iterator[tuple[str, _Node]]:
     for name, node in sorted(folder.children.items()):
-        if name not in GITS_NAMES:  # which `COPY . .` brings into an image
+        if not (name in GITS_NAMES or _is_a_clone(node)):  # which `COPY . .` brings into an image
             yield prefix + name, node
             yield from _below(node, f"{prefix}{name}/")

@@ -153,5 +153,5 @@ def pack_image(path: Path) -> Bundle:
     """Makes a bundle of an image's files. That is done once for each image on a machine."""
     with _opened(path) as image:
         layers = msgspec.json.encode(image.config.rootfs)
-        state = hashlib.sha256(b"image with modes and no .git " + layers).hexdigest()
+        state = hashlib.sha256(b"image with modes and no clone " + layers).hexdigest()
         return packed_once(state, image.pack)
