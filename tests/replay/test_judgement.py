@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import structs
 
 from tests.testbed.faults.routers import router
 from winnow.replay.attempt import Attempt
@@ -13,7 +14,7 @@ from winnow.replay.judgement import ReplayFacts, judge_replay
 from winnow.testbed.judgement import Facts, judge
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.system.poller import Stalls
-from winnow.testbed.verdict.coverage import RunCoverage
+from winnow.testbed.verdict.coverage import NO_INVARIANT, RunCoverage
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Violation, Witness
@@ -43,6 +44,13 @@ def test_a_run_that_stands_alone_passes_only_if_its_last_change_was_judged() -> 
     facts.coverage.note_input(1, Line("link-up", a=1, b=2))
     obstacle = judge(facts).obstacle
     assert obstacle and obstacle.reason is Reason.NOTHING_JUDGED
+
+
+def test_a_target_with_no_invariant_does_not_pass() -> None:
+    facts = facts_of(stands_alone=True)
+    check = structs.replace(router().check, invariants=(), never=(), declared=())
+    facts.coverage.target = structs.replace(router(), check=check)
+    assert judge(facts).obstacle == RunOutcome(Reason.NOTHING_JUDGED, NO_INVARIANT)
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport
 from winnow.onboarding.checkup import Checkup
+from winnow.testbed.verdict.coverage import NO_INVARIANT
 from winnow.trace.flaws import listing
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -159,6 +160,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         why = checkup.unjudged or "no switch was taken on"
         yield Remark("FAIL", "invariants", f"they could not be judged: {why}")
         return
+    if not target.check.names:
+        yield Remark("FAIL", "invariants", NO_INVARIANT)
     if judged := [name for name in names if name not in checkup.idle_invariants]:
         yield Remark("ok", "invariants", f"{_listing(judged)}: all hold with no faults")
     for name in checkup.idle_invariants:

@@ -16,6 +16,7 @@ ENDED_UNJUDGED = (
     "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
     "`crash` was judged at its end"
 )
+NO_INVARIANT = "the target has no invariant, so nothing was judged (name some under [check])"
 _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {"do": "settle"})'
 
 
@@ -73,6 +74,8 @@ class RunCoverage:
         return self._why_not_judged() or self._why_not_upgraded()
 
     def _why_not_judged(self) -> str:
+        if not self.target.check.names:
+            return NO_INVARIANT
         if self.without_work:
             return f'the invariant "{self.without_work[0]}" judged nothing'
         at_settles = [name for name in self.target.check.names if name not in AT_ONCE]
