@@ -62,9 +62,25 @@ On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of C
 
 An outage's time does not run while Winnow holds a message, since that may be the repair. FRR's issue 22623 needs a held OPEN, though. So the first message of a session is an exception: to hold it is no different from a neighbour that starts late.
 
-## Still open
+## A host's gateway
 
-An independent check found these two, and no fix has been tried.
+An independent check found that a router passed which ignored its hosts' ARP requests, since Winnow read the gateway's MAC address from the kernel. Now a host asks, once for each state of the network, and sends to the first that answers.
 
-- Hosts do not ask for their gateway by ARP. They could ask for the router's address on their port before each first probe, but a router that renumbers or bridges that port must then say which address it has.
-- A link counts as started for good once a session has crossed it. In 1 run of 6 on an overloaded machine, one had failed again when the start was judged. The wait could look at the sessions that are open now.
+The topology names no gateway's address, so a host asks for each that it could have been given: those of its port, and of devices that are no port, such as a bridge. To ask for every address of the router would pass a filter that drops only the questions for the true gateway.
+
+Our first version blamed a correct router with `arp_ignore` at 2, and by the kernel's code 1 and 3 go the same way. With those a kernel answers only for an address inside its interface's subnet. A real gateway's is, but Winnow gives a port the router's id with the host as its peer.
+
+| Option | Why |
+|---|---|
+| Give the port that address as a plain /32 too | Not built. A daemon that announces its connected routes would say more than stored traces have |
+| Take such a router's MAC address from the kernel, as before | Not built. A hardened router with a wrong filter is just the case to catch |
+| **Lift the setting for the length of one question, if the first went unanswered** | Only such routers pay, and filters still count |
+
+Hosts of one subnet on a bridge still know each other's addresses without asking.
+
+## Sessions at the start
+
+A link counted as started for good once a session had crossed it. In 1 run of 6 on an overloaded machine, one had failed again when the start was judged.
+
+The wait now looks at the sessions that are up at present. OSPF's Hello with no neighbour, its Description, and a Hello of IS-IS that says so end an adjacency. If a link has lost its session by the end of the first settle, Winnow waits for up to `grace` and settles again, within `startup`.
+A session that stays away is taken to have been closed on purpose, since a link may have none. To give such a run no verdict would punish a daemon that asks its neighbour one slow question and hangs up.

@@ -45,6 +45,7 @@ _HARMS = {
     "not-passed-on": "a frame that the controller does not pass on",
     "drop-entry": "a flow entry that drops frames",
     "not-forwarded": "a kernel that drops packets in spite of its route",
+    "no-gateway": "a router that ignores its hosts' ARP requests",
 }
 _COURSES: dict[Course, str] = {
     "never-mended": "leaves {harm} that is never mended",

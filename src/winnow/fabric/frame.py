@@ -216,7 +216,11 @@ def _checksum(words: bytes) -> bytes:
 
 
 def gratuitous_arp(mac: bytes, ip: bytes) -> Frame:
-    return _arp(_BROADCAST, _ARP_REQUEST, mac, ip, bytes(6) + ip)
+    return arp_request(mac, ip, ip)
+
+
+def arp_request(mac: bytes, ip: bytes, wanted_ip: bytes) -> Frame:
+    return _arp(_BROADCAST, _ARP_REQUEST, mac, ip, bytes(6) + wanted_ip)
 
 
 def arp_reply(frame: Frame, mac: bytes, ip: bytes) -> Frame | None:

@@ -25,6 +25,7 @@ from winnow.fabric.network import Network
 from winnow.fabric.openflow.actions import OUTPUT, Action, Instructions
 from winnow.fabric.openflow.fields import ETH_DST, IPV4_DST
 from winnow.fabric.openflow.match import Match
+from winnow.fabric.wiring import Place
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import Topology
@@ -74,6 +75,7 @@ class RoutedNetwork(Network):
         self._worst_at_revision = -1
         # Where a kernel has dropped a frame in spite of its route, as of the latest check.
         self.unexplained_losses: set[Arrival] = set()
+        self.without_gateway: set[Place] = set()  # where the host's latest ARP went unanswered
         self._kernels_revisions = 0
         self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
@@ -225,11 +227,14 @@ class _Router:
         exits, dropped = list(network.worst_way((self._number, in_port, frame))[1]), ""
         routes = network.routes_of(self._number)
         route = next((it for it in routes if address & it.mask == it.prefix), None)
-        if not exits:
+        if not exits and route and (self._number, in_port) in network.without_gateway:
+            dropped = "no-gateway"
+        elif not exits:
             exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]
-        if not exits:
+        if not (exits or dropped):
             dropped = "no-entry" if not route else "not-forwarded" if route.ports else "drop-entry"
-        if dropped == "not-forwarded" and frame.headers not in network.to_be_blocked:
+        is_unexplained = dropped in ("not-forwarded", "no-gateway")
+        if is_unexplained and frame.headers not in network.to_be_blocked:
             network.unexplained_losses.add((self._number, in_port, frame))
         exits = [(port, self._as_it_leaves(port, copy)) for port, copy in exits]
         rule = route.as_rule() if route else None

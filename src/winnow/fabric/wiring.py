@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec import structs
 
-from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
+from winnow.fabric.frame import Frame, arp_reply, arp_request, gratuitous_arp, ipv4_frame
 from winnow.fabric.openflow.fields import ETH_DST
 from winnow.trace.scenarios.lines import Way
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
@@ -244,6 +244,9 @@ class Wiring:
 
     def announcement_of(self, host: str) -> Frame:
         return gratuitous_arp(*self._addresses[host]).in_vlan(self.hosts[host].vlan)
+
+    def question_of(self, host: Host, wanted_ip: bytes) -> Frame:
+        return arp_request(*self._addresses[host.name], wanted_ip).in_vlan(host.vlan)
 
     def answer_of(self, host: Host, frame: Frame) -> Frame | None:
         if frame.vlan != host.vlan:

@@ -17,6 +17,7 @@ ISIS_HEADER = b"\xfe\xfe\x03"  # of LLC
 
 _OSPF_TYPES = {1: "Hello", 2: "Description", 3: "Request", 4: "Update", 5: "Acknowledgement"}
 _OSPF_HEADER_BYTES = {2: 24, 3: 16}
+_OSPF_HELLO_BYTES = 20
 _LSA_TYPES = {1: "router", 2: "network", 3: "summary", 4: "border", 5: "external", 7: "nssa"}
 _LSA_HEADER_BYTES, _MAX_AGE_S = 20, 3600
 _ISIS_TYPES = {
@@ -25,6 +26,7 @@ _ISIS_TYPES = {
     **dict.fromkeys((24, 25), "CSNP"),
     **dict.fromkeys((26, 27), "PSNP"),
 }
+_POINT_TO_POINT_HELLO, _ADJACENCY_STATE = 17, 240
 _ISIS_START = ISIS_HEADER + b"\x83"
 _LONGEST_LLC_BYTES, _JUMBO_LLC = 1500, 0x8870
 
@@ -54,6 +56,18 @@ def isis_in(frame: bytes) -> bytes:
     length = int.from_bytes(frame[at - 2 : at])
     is_llc = length <= _LONGEST_LLC_BYTES or length == _JUMBO_LLC
     return frame[at + 3 : at + length] if is_llc and frame.startswith(_ISIS_START, at) else b""
+
+
+def is_without_adjacency(label: str, packet: bytes) -> bool:
+    """Whether a packet shows that its sender has yet to form an adjacency on a link of two."""
+    if label == "OSPF Hello" and packet[0] in _OSPF_HEADER_BYTES:  # its neighbours come last
+        return int.from_bytes(packet[2:4]) <= _OSPF_HEADER_BYTES[packet[0]] + _OSPF_HELLO_BYTES
+    if label == "IS-IS Hello" and packet[4] & 0x1F == _POINT_TO_POINT_HELLO:
+        fields = packet[packet[1] :]
+        while len(fields) > 2 and fields[0] != _ADJACENCY_STATE:
+            fields = fields[2 + fields[1] :]
+        return any(fields[2:3])  # 0 is "up" (RFC 5303)
+    return label == "OSPF Description"
 
 
 def isis_label(packet: bytes) -> str:

@@ -142,6 +142,11 @@ class Discovery(NamedTuple):
     address: bytes  # that it asks or answers for
 
 
+def arp_sender_in(frame: bytes) -> bytes:
+    """The MAC address that a message of ARP gives for its sender."""
+    return frame[contents_at(frame) + 8 :][:6]
+
+
 def discovery_in(frame: bytes, packet: Packet | None) -> Discovery | None:
     if packet:
         kind = packet.payload[:1]

@@ -192,6 +192,65 @@ def test_whatever_makes_a_kernel_drop_the_hosts_packets_is_a_blackhole(
     assert violation.invariant == "blackhole"
 
 
+EDGE = "/proc/sys/net/ipv4/conf/eth2"
+EDGE_BRIDGE = """ip link add br0 up type bridge; ip link set eth2 master br0
+ip address flush dev eth2; ip route add 10.0.0.{{ switch }} dev br0
+echo 1 > /proc/sys/net/ipv4/conf/br0/arp_ignore"""
+RENUMBERED = "ip address flush dev eth2; ip route add 10.0.0.{{ switch }} dev eth2"
+GATEWAYS = {
+    "ignores all": (f"echo 8 > {EDGE}/arp_ignore", False),
+    "answers only for its port": (f"echo 1 > {EDGE}/arp_ignore", True),
+    "answers only its own subnets": ("echo 2 > /proc/sys/net/ipv4/conf/all/arp_ignore", True),
+    "answers for another port": (RENUMBERED, True),
+    "has no address to answer for": (f"{RENUMBERED}; echo 1 > {EDGE}/arp_ignore", False),
+    "has a bridge with no address": (EDGE_BRIDGE, False),
+    "has a bridge with one": (f"{EDGE_BRIDGE}; ip address add 192.0.2.1/32 dev br0", True),
+}
+
+
+@pytest.mark.parametrize(("script", "is_found"), GATEWAYS.values(), ids=GATEWAYS)
+def test_a_host_sends_only_if_its_router_answers_its_arp_request(
+    tmp_path: Path, script: str, is_found: bool
+) -> None:
+    network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
+    network["subnets"] = [
+        {"prefix": f"10.0.0.{at}/32", "gateway_mac": f"02:00:00:00:ff:0{at}"} for at in (1, 2)
+    ]
+    (path := tmp_path / "network.json").write_text(json.dumps(network))
+    text = TARGET % (f"set -e\n{script}\n{ROUTE}", REACH)
+    summary = run(tmp_path, text, {"do": "settle"}, spec=str(path))
+    kinds = {each.kind for each in summary.violation.witnesses} if summary.violation else set()
+    assert (kinds, summary.unjudged) == (set() if is_found else {"no-gateway"}, "")
+
+
+FLAPPING_SESSION = """
+from socket import *
+import os, time
+server = create_server(("", 179)) if {{ switch }} == 2 else time.sleep(1)
+def session():
+    peer = server.accept()[0] if server else create_connection(("100.64.1.3", 179))
+    for _ in range(4):
+        peer.sendall(b"hello\\n"), peer.recv(99)
+    return peer
+with session():
+    time.sleep(2)
+time.sleep(8)
+with session():
+    os.system("ip route add blackhole 10.0.0.0/24")
+    time.sleep(1000)
+"""
+
+
+def test_the_start_is_not_judged_while_a_session_that_had_come_up_is_down(tmp_path: Path) -> None:
+    script = f"{ROUTE}\n{sys.executable} - <<'END'{FLAPPING_SESSION}END"
+    text = TARGET % (script, f"{REACH}\nwarmup = 3")
+    text = text.replace("startup = 5\ngrace = 2", "startup = 40\ngrace = 12")
+    text = text.replace("[check]", 'ports.bgp = { port = 179, framing = "lines" }\n[check]')
+    violation = run(tmp_path, text, shell(1, "true")).violation
+    assert violation
+    assert (violation.invariant, violation.after_input) == ("blackhole", None)
+
+
 def test_a_change_that_the_kernel_does_not_announce_is_judged_too(tmp_path: Path) -> None:
     block = shell(2, "ip xfrm policy add dst 10.0.0.0/8 dir fwd action block")
     violation = run(tmp_path, TARGET % (ROUTE, REACH), block).violation

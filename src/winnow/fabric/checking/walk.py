@@ -39,6 +39,7 @@ LOSSES = (
     "not-passed-on",
     "drop-entry",
     "not-forwarded",
+    "no-gateway",
     "ingress-port",
     "dead-port",
     "empty-port",

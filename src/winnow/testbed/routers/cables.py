@@ -18,7 +18,14 @@ from threading import RLock
 
 from winnow.fabric.frame import Frame, parse_frame
 from winnow.fabric.wiring import Place, Wiring
-from winnow.protocols.packets import Discovery, Packet, discovery_in, packet_at, packet_in
+from winnow.protocols.packets import (
+    Discovery,
+    Packet,
+    arp_sender_in,
+    discovery_in,
+    packet_at,
+    packet_in,
+)
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system.poller import Poller
 
@@ -32,6 +39,10 @@ _ICMP_QUOTE_AT = 28
 _LOST_FRAMES = (
     "Winnow has lost frames that the routers sent, since they came too fast or a router had "
     "switched a port's offloads on"
+)
+_LATE_ANSWER = (
+    "router {} answered a host's ARP request after Winnow had taken it for ignored (Winnow follows "
+    "only what a kernel answers at once)"
 )
 
 
@@ -48,6 +59,10 @@ class Cables:
         self._caught: list[tuple[int, bytes]] = []
         self._have_asked_in_vain: set[int] = set()  # such a router keeps probes until the answer
         self._late_probe = ""  # says so, once one has come out after it was given up
+        self._unanswered: set[tuple[Place, bytes]] = set()  # what the host at a port has asked for
+        self._answer: bytes | None = None
+        self._is_asking = False
+        self._hosts_macs = {bytes.fromhex(it.mac.replace(":", "")) for it in wiring.hosts.values()}
         poller.watch(tap.fileno(), self.read)
 
     def cross(self, exit_: Place, frame: bytes) -> None:
@@ -94,6 +109,8 @@ class Cables:
                 self.on_frame(place, frame, packet)
 
     def _discover(self, place: Place, frame: bytes, discovery: Discovery) -> None:
+        if discovery.is_question and frame[6:12] in self._hosts_macs:
+            return  # a bridge has flooded a host's question for its own router
         if far_end := self.far_end(place):
             if not discovery.is_question:
                 self._questions[far_end].pop(discovery.address, None)
@@ -104,6 +121,25 @@ class Cables:
             self.hand_to(place, answer.original)
         elif discovery.is_question:
             self._have_asked_in_vain.add(place[0])
+        elif (place, discovery.address) in self._unanswered and frame[:6] in self._hosts_macs:
+            self._unanswered.remove((place, discovery.address))
+            self._answer = arp_sender_in(frame)
+            if not self._is_asking:
+                self._late_probe = self._late_probe or _LATE_ANSWER.format(place[0])
+
+    def resolve(self, place: Place, address: bytes) -> bytes | None:
+        """Has the host at this port ask by ARP, and returns the MAC address of the first answer."""
+        question = self._wiring.question_of(self._wiring.host_at[place], address)
+        with self.lock:
+            self._take(self._tap.frames())
+            self._unanswered.add((place, address))
+            self._answer, self._is_asking = None, True
+            self._tap.send(place, question.original)
+            self._take(self._tap.frames())
+            if not self._answer:
+                self._await_the_kernels()
+            self._is_asking = False
+            return self._answer
 
     def _answer_of_the_host(self, place: Place, question: bytes) -> Frame | None:
         host = self._wiring.host_at.get(place)

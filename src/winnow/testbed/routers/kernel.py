@@ -12,8 +12,8 @@ address of its port, so that the router has a connected route to it.
 
 import os
 import socket
-from collections.abc import Collection, Mapping
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cached_property
 from ipaddress import ip_address
 from math import prod
@@ -184,18 +184,37 @@ class RouterKernel:
         live = {index - _FIRST_INDEX for index, it in self._interfaces.items() if it.is_up}
         return self._carriers.keys() - live
 
-    def _bridge_of(self, port: int) -> Interface | None:
+    def bridges(self, port: int) -> bool:
         own = self._interfaces.get(_FIRST_INDEX + port)
         master = own and self._interfaces.get(own.master)
-        return master if master and master.kind == "bridge" else None
+        return master is not None and master.kind == "bridge"
 
-    def bridges(self, port: int) -> bool:
-        return self._bridge_of(port) is not None
+    def gateways(self, port: int) -> list[bytes]:
+        """The addresses that a host at this port may have for its gateway: those of the port, and
+        of devices such as its bridge. Only if there are none, it may have one of another port.
+        """
+        own = _FIRST_INDEX + port
+        others = {netlink.LOOPBACK_INDEX, *(_FIRST_INDEX + it for it in self._carriers)} - {own}
+        usable = sorted(it for it in self._addresses if len(it[1]) == 4 and it[1][0] != 127)
+        near = [it for it in usable if it[0] not in others] or usable
+        return [*dict.fromkeys(it[1] for it in sorted(near, key=lambda it: it[0] != own))]
 
-    def gateway(self, port: int) -> bytes:
-        """The MAC address to which a host at this port sends what is to be routed."""
-        bridge = self._bridge_of(port)
-        return bridge.mac if bridge else self.macs.get(port, bytes(6))
+    @contextmanager
+    def as_if_in_the_hosts_subnet(self, port: int) -> Iterator[bool]:
+        """With some values of `arp_ignore`, a kernel answers only for an address that lies in its
+        interface's subnet. A real gateway's does, and the one that Winnow gives a port does not. So
+        this lifts such a setting for a moment, and yields whether there was one.
+        """
+        number, strict = self.inside.number, {}
+        if self.is_of_port(socket.inet_aton(self.plan.router_id), port) and not self.bridges(port):
+            names = (f"ipv4/conf/{it}/arp_ignore" for it in ("all", f"eth{port}"))
+            values = {name: self._namespaces.read_setting(number, name) for name in names}
+            strict = {name: value for name, value in values.items() if value in ("1", "2", "3")}
+        self._namespaces.change_settings(number, dict.fromkeys(strict, "0"))
+        try:
+            yield bool(strict)
+        finally:
+            self._namespaces.change_settings(number, strict)
 
     def routes(self) -> list[KernelRoute]:
         """Those for IPv4 in the main table."""

@@ -8,17 +8,19 @@ one, is the probe for the next router:
 
 A kernel picks one of several next hops by a hash of the flow. So the probe is sent from other
 source ports, until it has gone in as many ways as the router's routes have next hops.
+
+A host first asks for its gateway by ARP, and sends nothing if it gets no answer.
 """
 
-from collections.abc import Collection, Mapping
-from functools import lru_cache
+from collections.abc import Callable, Collection, Mapping
+from functools import lru_cache, partial
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
 from time import sleep, thread_time
 
 from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
-from winnow.fabric.routing import Copies, addressee_of
-from winnow.fabric.wiring import Place, Wiring
+from winnow.fabric.routing import Copies, RoutedNetwork, addressee_of
+from winnow.fabric.wiring import Place
 from winnow.protocols.packets import Packet, packet_at, packet_in
 from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
 from winnow.testbed.routers.kernel import RouterKernel
@@ -31,25 +33,34 @@ _REST_S = 1.1
 
 
 class Probes:
-    def __init__(self, cables: Cables, kernels: Mapping[int, RouterKernel], wiring: Wiring) -> None:
-        self._cables, self._kernels, self._wiring = cables, kernels, wiring
-        self._lost: dict[Arrival, bytes] = {}  # the latest probe of each that did not come out
+    def __init__(
+        self, cables: Cables, kernels: Mapping[int, RouterKernel], network: RoutedNetwork
+    ) -> None:
+        self._cables, self._kernels = cables, kernels
+        self._network, self._wiring = network, network.wiring
+        # For each frame that did not come out, what sends its lost probe or question again.
+        self._lost: dict[Arrival, Callable[[], object]] = {}
+        self._gateways: dict[Place, bytes | None] = {}
+        self._gateways_at_revision = -1
         self.took_s = 0.0  # of CPU time. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
         """The different things that this router does with the flows of a frame. It is a host's own,
         or one that an earlier call has returned.
         """
-        kernel, probe = self._kernels[switch], frame.original
+        kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
-            probe = self._from_a_host((switch, in_port), probe)
+            if not (mac := self._first_hop(entry, probe)):
+                self._lost[*entry, frame] = partial(self._ask_for_the_gateway, entry)
+                return [()]
+            packet = _outermost(mac + probe[6:])
+            probe = packet.as_new().frame_with(packet.payload + PROBE_END)
         addresses, began_s = {_outermost(probe).dest}, thread_time()
         ways: dict[tuple[tuple[int, bytes], ...], None] = {}
         for flow in range(_MOST_FLOWS):
-            if not (
-                caught := self._cables.try_out((switch, in_port), sent := _as_flow(probe, flow))
-            ):
-                self._lost[switch, in_port, frame] = sent
+            send = partial(self._cables.try_out, entry, _as_flow(probe, flow))
+            if not (caught := send()):
+                self._lost[*entry, frame] = send
             copies = tuple(sorted((port, _as_new(copy)) for port, copy in caught))
             if copies not in ways:
                 ways[copies] = None
@@ -73,15 +84,28 @@ class Probes:
         """
         if lost := [each for each in losses if each in self._lost]:
             sleep(_REST_S)
-        return next((it[0] for it in lost if self._cables.try_out(it[:2], self._lost[it])), None)
+        return next((it[0] for it in lost if self._lost[it]()), None)
 
-    def _from_a_host(self, place: Place, frame: bytes) -> bytes:
+    def _first_hop(self, place: Place, frame: bytes) -> bytes | None:
         """A host hands its packets to its router, unless that bridges them to its own subnet."""
-        packet, kernel = _outermost(frame), self._kernels[place[0]]
         is_on_link = any(_mac_of(it.mac) == frame[:6] for it in self._wiring.hosts.values())
-        mac = frame[:6] if is_on_link and kernel.bridges(place[1]) else kernel.gateway(place[1])
-        packet = packet._replace(head=mac + packet.head[6:])
-        return packet.as_new().frame_with(packet.payload + PROBE_END)
+        if is_on_link and self._kernels[place[0]].bridges(place[1]):
+            self._network.without_gateway.discard(place)
+            return frame[:6]
+        if self._gateways_at_revision != self._network.revision:
+            self._gateways, self._gateways_at_revision = {}, self._network.revision
+        if place not in self._gateways:
+            self._gateways[place] = self._ask_for_the_gateway(place)
+        ignored = self._network.without_gateway
+        (ignored.discard if self._gateways[place] else ignored.add)(place)
+        return self._gateways[place]
+
+    def _ask_for_the_gateway(self, place: Place) -> bytes | None:
+        kernel, resolve = self._kernels[place[0]], partial(self._cables.resolve, place)
+        if mac := next(filter(None, map(resolve, kernel.gateways(place[1]))), None):
+            return mac
+        with kernel.as_if_in_the_hosts_subnet(place[1]) as was_strict:
+            return resolve(inet_aton(kernel.plan.router_id)) if was_strict else None
 
     def _is_refused(self, place: Place, copy: bytes, frame: Frame) -> bool:
         """Whether the copy has come to its addressee in a form which that would not take."""

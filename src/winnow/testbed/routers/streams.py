@@ -137,7 +137,8 @@ class Stream:
         """
         has_talked = all(end.messages > _GREETINGS for end in self.ends)
         wait_s = _SHORTEST_SESSION_S if has_talked else _LONGEST_SILENCE_S
-        return self.called is not None and now_s - self.called.at_s >= wait_s
+        is_up = self.is_open and not any(end.ending for end in self.ends)
+        return is_up and self.called is not None and now_s - self.called.at_s >= wait_s
 
     def take(self, side: int, place: Place, packet: Packet, segment: Segment) -> None:
         """Takes a segment on the first link that it crosses. The caller's side is 0."""

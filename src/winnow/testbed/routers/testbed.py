@@ -102,7 +102,7 @@ class RouterTestbed(Testbed):
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
         self._cables = Cables(tap, self.network.wiring, self.poller)
         self.network.read_routes = lambda switch: self._kernels[switch].routes()
-        self._probes = Probes(self._cables, self._kernels, self.network.wiring)
+        self._probes = Probes(self._cables, self._kernels, self.network)
         self.network.forward = self._probes.forward
         wiring = RouterWiring(addresses, self.exchange, self._cables, self._kernels)
         return resources.enter_context(closing(wiring))

@@ -14,7 +14,13 @@ from socket import IPPROTO_TCP, IPPROTO_UDP
 
 from winnow.fabric.wiring import Place
 from winnow.protocols.bfd import bfd_label
-from winnow.protocols.link_state import OSPF_PROTOCOL, isis_in, isis_label, ospf_label
+from winnow.protocols.link_state import (
+    OSPF_PROTOCOL,
+    is_without_adjacency,
+    isis_in,
+    isis_label,
+    ospf_label,
+)
 from winnow.protocols.packets import ACK, SYN, Packet, Segment
 from winnow.testbed.policy import Channel
 from winnow.testbed.routers.cables import Cables
@@ -73,8 +79,9 @@ class RouterWiring(ProcessWiring):
         links = ((switch, link.port) for switch, it in kernels.items() for link in it.plan.links)
         names = " ".join(self._layout.processes).lower()
         has_sessions = self._names or any(each in names for each in LINK_STATE_CHANNELS)
-        self._uncalled_ports = set(links) if has_sessions else set()
-        self._flooded_at_s: dict[Place, float] = {}  # when each port first sent link state
+        self._ports_to_call = set(links) if has_sessions else set()
+        self._called_ports: set[Place] = set()  # that have been seen with a session
+        self._flooded_at_s: dict[Place, float] = {}  # when each port's adjacency first sent state
         cables.on_frame = self._take
         self.poller.urgent[self] = None  # it carries heartbeats
 
@@ -135,6 +142,8 @@ class RouterWiring(ProcessWiring):
             return
         if label.startswith(("OSPF Update", "IS-IS LSP")):
             self._flooded_at_s.setdefault(place, self.poller.now_s)
+        elif is_without_adjacency(label, contents):
+            self._flooded_at_s.pop(place, None)
         if not (lane.channel.held or self.exchange.conditions.is_in_transit(lane.channel)):
             lane.frames.clear()  # those were lost
         lane.frames[id(contents)] = contents, place, frame
@@ -166,7 +175,7 @@ class RouterWiring(ProcessWiring):
             self._cables.cross(place, frame)
 
     def _note_signed(self, place: Place, call: Segment) -> None:
-        self._uncalled_ports.discard(place)
+        self._ports_to_call.discard(place)
         self._unrecorded = self._unrecorded or (
             f"router {place[0]} made a call with a TCP password to port {call.ports[1]}, whose "
             "messages Winnow can neither record nor keep on the daemons' clock (leave it out)"
@@ -248,14 +257,22 @@ class RouterWiring(ProcessWiring):
             stream.reset()
         return bool(streams)
 
+    def _ports_with_a_session(self) -> set[Place]:
+        now_s = self.poller.now_s
+        streams = (it for it in self._streams.values() if it.is_established(now_s))
+        ports = {end.place for stream in streams for end in stream.ends}
+        by_s = now_s - _TO_ANNOUNCE_A_LINK_S
+        ports |= {it for it, at_s in self._flooded_at_s.items() if at_s <= by_s}
+        self._called_ports |= ports
+        return ports
+
     @property
     def has_links_without_a_session(self) -> bool:
-        for stream in self._streams.values():
-            if stream.is_established(self.poller.now_s):
-                self._uncalled_ports -= {end.place for end in stream.ends}
-        by_s = self.poller.now_s - _TO_ANNOUNCE_A_LINK_S
-        self._uncalled_ports -= {it for it, at_s in self._flooded_at_s.items() if at_s <= by_s}
-        return bool(self._uncalled_ports)
+        return bool(self._ports_to_call - self._ports_with_a_session())
+
+    @property
+    def has_lost_a_session(self) -> bool:
+        return bool(self._called_ports - self._ports_with_a_session())
 
     @property
     def holds_only_greetings(self) -> bool:

@@ -91,6 +91,13 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     testbed.run_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
+    # A session that has come up may fail again, as on a busy machine. Or it is closed for good.
+    while wiring.has_lost_a_session and not (settled.violation or settled.unjudged):
+        wait_s = min(deadline_s - testbed.now_s, testbed.target.check.grace_s)
+        is_back = wait_s > 0 and testbed.run_until(lambda: not wiring.has_lost_a_session, wait_s)
+        settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
+        if not is_back:
+            break
     if testbed.proxy.has_waiting_calls and not (settled.violation or settled.unjudged):
         testbed.run_until(lambda: not testbed.proxy.has_waiting_calls, limit_s)
         settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)

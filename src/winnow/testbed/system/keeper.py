@@ -153,9 +153,9 @@ def _change_settings(network: int, settings: dict[str, str]) -> None:
             _write(path, value.encode())
 
 
-def _open_table(network: int, name: str) -> list[int]:
+def _open_in(network: int, path: str) -> list[int]:
     _check(_libc.setns(network, _NEW_NETWORK))
-    return [os.open(f"/proc/self/net/{name}", os.O_RDONLY)]
+    return [os.open(path, os.O_RDONLY)]
 
 
 def _make_sockets(network: int, family: int, kind: int, protocol: int, count: int) -> list[int]:
@@ -197,7 +197,7 @@ def _serve(winnow: _socket.socket) -> None:
         _renew_network,
         _reserve_ports,
         _change_settings,
-        _open_table,
+        _open_in,
         _make_sockets,
         _fork_reaper,
     )

@@ -152,8 +152,15 @@ class Namespaces:
 
     def read_table(self, network: int, name: str) -> str:
         """A file of /proc/net, as this network has it. It is empty if the kernel has none such."""
+        return self._read(network, f"/proc/self/net/{name}")
+
+    def read_setting(self, network: int, name: str) -> str:
+        """The same for a file of /proc/sys/net."""
+        return self._read(network, f"/proc/sys/net/{name}").strip()
+
+    def _read(self, network: int, path: str) -> str:
         with suppress(FileNotFoundError):
-            for descriptor in self._ask("open_table", network, name)[1]:
+            for descriptor in self._ask("open_in", network, path)[1]:
                 with os.fdopen(descriptor, errors="replace") as table:
                     return table.read()
         return ""

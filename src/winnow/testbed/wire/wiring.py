@@ -133,6 +133,11 @@ class ProcessWiring(ABC):
         return False
 
     @property
+    def has_lost_a_session(self) -> bool:
+        """Whether a link that has been seen with a session is without one now."""
+        return False
+
+    @property
     def holds_only_greetings(self) -> bool:
         """Whether each held message only keeps a session from coming up, as a late peer would."""
         return False
