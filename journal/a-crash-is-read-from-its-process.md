@@ -61,8 +61,21 @@ A log that is only for errors and one that has moved look alike. So if a log has
 | So was a build that had only put its deliberate exit under a supervisor | On another build, a child's failing exit counts if it has the recorded message |
 | Two bugs were one if C++'s templates, or a stripped static C library, filled the top three frames | The first are skipped. Of the second, eight more frames count |
 | Two segfaults by ctypes are one without `faulthandler` | Left. Their stacks are equal, and to switch it on would change every abort's log |
-| A helper that dies of SIGILL on purpose keeps a controller from starting | Left. To excuse the faults of a start would excuse the commonest crash of a restart |
+| A helper that dies of SIGILL on purpose keeps a controller from starting | See [below](#feature-tests) |
 | A fault during `controller-stop` passes with a warning | Left, as an exit then has never counted |
+
+## Feature tests
+
+984b4db8 passed a controller that tries an instruction in a child, and the watch on children's deaths made its start fail.
+
+| Option | Why |
+|---|---|
+| Excuse every fault of a start | It would excuse the commonest crash of a restart |
+| Excuse SIGILL and SIGSYS | Rust's and the compilers' traps are SIGILL, and some tests end with SIGSEGV |
+| Excuse a stack, at any time, once the first start has shown it | A helper that crashes at each call would never count |
+| **Excuse it only before the process has come up, if the first start had it too, and if no younger process then runs the same command** | The last condition catches a supervisor's child whose first try fails by chance |
+
+A test that comes later still counts, since nothing tells it from a helper's crash. So does one in a fork if forked workers follow, since they have its command. A process with no `ready` and no switches has come up at once.
 
 ## Random words
 

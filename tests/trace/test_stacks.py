@@ -1,5 +1,6 @@
 """A process that dies of a fault is known by its own stack, whatever its handler prints."""
 
+import json
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -264,6 +265,44 @@ def test_the_death_of_a_supervisors_child_is_a_crash(
         assert winnow("replay", trace, "--real-time")[1]["reproduced"]
     else:
         assert not summary.violation and "in reroute" in " ".join(summary.warnings)
+
+
+TRIES_AT_THE_START = {
+    "at each start": ("os.system('TOY reroute - 0')", 0),
+    "at two places": ("os.system('TOY reroute - 0; TOY expire - 0')", 0),
+    "only at a restart": ("os.system('test -e seen && TOY reroute - 0; touch seen')", 1),
+    "elsewhere at a restart": ("os.system('TOY $(cat seen || echo r) - 0; echo e > seen')", 1),
+    "at each start, and after it": (
+        "os.system('TOY reroute - 0'); react = lambda _: os.system('TOY reroute - 0')",
+        1,
+    ),
+}
+
+
+@pytest.mark.parametrize(("code", "status"), TRIES_AT_THE_START.values(), ids=TRIES_AT_THE_START)
+def test_a_childs_fault_is_no_crash_if_it_is_a_part_of_the_first_start(
+    toy: str, tmp_path: Path, code: str, status: int
+) -> None:
+    target = make_target(tmp_path / "target", f"react = id; {code.replace('TOY', toy)}")
+    lines = [{"do": f"controller-{it}", "replica": 0} for it in ("crash", "start")]
+    lines += [{"do": "settle"}, {"do": "link-down", "a": 1, "b": 2}]
+    (scenario := tmp_path / "scenario.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    assert winnow("record", target, "-t", "ring:4", "-s", scenario)[0] == status
+
+
+def test_a_child_that_a_supervisor_replaces_at_the_start_has_crashed(tmp_path: Path) -> None:
+    code = """
+    import ctypes
+    if not os.fork():
+        ctypes.string_at(0)
+    os.wait()
+    if os.fork():
+        os.wait()
+    react = id
+    """
+    target = make_target(tmp_path / "target", code)
+    status, answer, errors = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1))
+    assert status and "signal 11" in f"{answer} {errors}"
 
 
 @pytest.mark.parametrize(("message", "is_hit"), [("no route", True), ("usage", False)])

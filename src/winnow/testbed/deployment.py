@@ -161,6 +161,7 @@ class Deployment:
             self._disconnect,
             self._note_exit,
             self._is_sought,
+            self._has_come_up,
         )
         patience_s = min(2 * target.check.grace_s, target.check.startup_s / 2)
         self.proxy = Proxy(wiring, self.machines, self.exchange, self._has_come_up, patience_s)

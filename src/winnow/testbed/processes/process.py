@@ -19,7 +19,7 @@ from winnow.testbed.clock.skipping import TIMEKEEPER, SkippingClock
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
 from winnow.testbed.system import reaper
-from winnow.testbed.system.deaths import Deaths, can_watch, start_watcher
+from winnow.testbed.system.deaths import Death, Deaths, can_watch, start_watcher
 from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
@@ -129,7 +129,8 @@ class Process:
     @property
     def stack(self) -> CallStack | None:
         """That of the fault with which the command has ended, if it has ended with one."""
-        deaths = self.deaths.all[:: 1 if self.ends_with_any_death else -1]
+        counted = self.deaths.counted[:: 1 if self.ends_with_any_death else -1]
+        deaths = *counted, *reversed(self.deaths.excused)
         return next((it.stack for it in deaths if it.status == self.exit_status), None)
 
     @property
@@ -221,18 +222,22 @@ class Process:
             self.has_lost_its_reaper = not (status := self._report.strip()).lstrip(b"-").isdigit()
             self.exit_status = -signal.SIGKILL if self.has_lost_its_reaper else int(status)
 
-    def see_deaths_out(self) -> None:
+    def read_news(self) -> None:
+        while self._is_watched and _is_readable(self._lifeline.fileno(), 0):
+            self._serve_lifeline()
+
+    def see_deaths_out(self, may_excuse: Callable[[Death], bool] = lambda _death: False) -> None:
         """Waits for the processes that are held while their stacks are read. They would have died
         at once, so no input may go in meanwhile.
         """
         while self.deaths.dying:
             began_s = time.monotonic()
             with suppress(OSError):  # it has gone
-                self._await(end := os.pidfd_open(self.deaths.dying.pop()))
+                self._await(end := os.pidfd_open(self.deaths.dying.pop(0)))
                 os.close(end)
-            while self._is_watched and _is_readable(self._lifeline.fileno(), 0):
-                self._serve_lifeline()
-            if self.ends_with_any_death and (deaths := self.deaths.all):
+            self.read_news()
+            self.deaths.excused += filter(may_excuse, self.deaths.counted)
+            if self.ends_with_any_death and (deaths := self.deaths.counted):
                 self._poller.note_aftermath(time.monotonic() - began_s)
                 self.end_with(deaths[0].status)
 

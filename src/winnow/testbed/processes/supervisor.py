@@ -3,8 +3,10 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from winnow.testbed.processes.feature_tests import FeatureTests
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
+from winnow.testbed.system.addresses import ProcessId
 from winnow.testbed.system.deaths import Death
 
 
@@ -22,10 +24,13 @@ class Supervisor:
     on_killed: Callable[[list[Member]], None]
     on_exit: Callable[[Member], None]  # is called for a process that has exited by itself
     is_sought: Callable[[Member, Death], bool]  # whether a child's end is the crash of a replay
+    has_come_up: Callable[[ProcessId], bool]
 
     def __post_init__(self) -> None:
         self.members = [each for machine in self.machines for each in machine.members.values()]
         self.warnings: dict[str, None] = {}  # of the faults that were not taken for crashes
+        self._feature_tests = FeatureTests()
+        self._starting: set[Member] = set()  # that had not come up at the last look
 
     def start(self, machine: int, process: str | None = None) -> bool:
         """Starts the named process, or all of a machine's, if down. Returns whether any was down.
@@ -55,6 +60,7 @@ class Supervisor:
             if member not in announced:  # what it needs was ready as soon as it had started
                 self._announce(member)
             member.start()
+            self._starting.add(member)
             self.on_started(member)
 
     def _announce(self, member: Member) -> None:
@@ -79,6 +85,8 @@ class Supervisor:
         for member in self.members:
             self._note_deaths(member)
             member.read_logs()
+            if member in self._starting and self.has_come_up(member.id):
+                self._note_come_up(member)
             if member.has_exited and member.is_stopping:
                 self.crash(*member.id)
             elif member.has_exited:
@@ -89,23 +97,46 @@ class Supervisor:
             elif member.is_due and self.machines[member.id.machine].may_start(member):
                 self.start_together([member])
 
+    def _note_come_up(self, member: Member) -> None:
+        assert member.process
+        member.process.read_news()  # of the deaths that came before
+        self._note_deaths(member)
+        self._starting.remove(member)
+        for death in self._feature_tests.replaced(member):
+            member.process.deaths.excused.remove(death)
+            if member.process.ends_with_any_death and member.process.exit_status is None:
+                member.process.end_with(death.status)
+            self._judge(member, death)
+
     def _note_deaths(self, member: Member) -> None:
         if not (process := member.process) or not (process.deaths.dying or process.deaths.failures):
             return
         endings = [Death(status, None) for status in dict.fromkeys(process.deaths.failures)]
         process.deaths.failures.clear()
         if process.deaths.dying:
-            process.see_deaths_out()
-            endings += process.deaths.all[-1:]
+            is_starting, may_be_one = member in self._starting, self._feature_tests.may_be_one
+            process.see_deaths_out(lambda death: is_starting and may_be_one(member, death))
+            endings += process.deaths.counted[-1:]
+            for death in process.deaths.excused:
+                self._warn_of(member, death)
         for death in endings:
-            if process.exit_status is None and member.is_alive and self.is_sought(member, death):
-                process.end_with(death.status)
-            elif death.stack and not process.ends_with_any_death:
-                how = f"signal {-death.status}" if death.status < 0 else "a fault"
-                self.warnings[f"a process of {member} died of {how} {death.stack}".rstrip()] = None
+            self._judge(member, death)
+
+    def _judge(self, member: Member, death: Death) -> None:
+        process = member.process
+        assert process
+        if process.exit_status is None and member.is_alive and self.is_sought(member, death):
+            process.end_with(death.status)
+        elif death.stack and not process.ends_with_any_death:
+            self._warn_of(member, death)
+
+    def _warn_of(self, member: Member, death: Death) -> None:
+        how = f"signal {-death.status}" if death.status < 0 else "a fault"
+        self.warnings[f"a process of {member} died of {how} {death.stack}".rstrip()] = None
 
     def mark_logs(self) -> None:
         """Notes that a group of inputs begins, which all that has been logged so far is before."""
+        self._feature_tests.is_first_start = False
         for member in self.members:
             if member.process:
                 member.process.fresh_lines = 0

@@ -25,6 +25,7 @@ UNREAD = CallStack(doubt="Winnow could not read its stack")
 class Death(NamedTuple):
     status: int  # negative for a signal; otherwise the fault's handler has exited with it
     stack: CallStack | None  # None for an exit with no fault
+    birth: tuple[int, int, int] | None = None  # see `unwinder.birth_of`
 
 
 class Deaths:
@@ -33,6 +34,8 @@ class Deaths:
     def __init__(self) -> None:
         self._statuses: dict[int, int] = {}  # by the process's id, as are the stacks
         self._stacks: dict[int, CallStack] = {}
+        self._births: dict[int, tuple[int, int, int]] = {}
+        self.excused: list[Death] = []  # see processes/feature_tests.py
         self.dying: list[int] = []  # the processes that nobody has waited for yet
         self.failures: list[int] = []  # the statuses of the latest exits with no fault
 
@@ -43,6 +46,9 @@ class Deaths:
                 self.dying.append(int(pid))
             case [b"failing", _, status]:
                 self.failures.append(int(status))
+            case [b"birth", pid, found]:
+                with suppress(msgspec.DecodeError):
+                    self._births[int(pid)] = msgspec.json.decode(found, type=tuple[int, int, int])
             case [b"stack", pid, found]:
                 with suppress(msgspec.DecodeError):
                     self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=CallStack))
@@ -51,10 +57,14 @@ class Deaths:
     def all(self) -> list[Death]:
         """An exit counts only if its stack shows that it came in a fault's handler."""
         return [
-            Death(status, self._stacks.get(pid, UNREAD))
+            Death(status, self._stacks.get(pid, UNREAD), self._births.get(pid))
             for pid, status in self._statuses.items()
-            if status < 0 or pid in self._stacks
+            if (status < 0 and pid not in self.dying) or pid in self._stacks
         ]
+
+    @property
+    def counted(self) -> list[Death]:
+        return [each for each in self.all if each not in self.excused]
 
 
 def tracers_env() -> dict[str, str]:

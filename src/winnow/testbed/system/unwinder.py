@@ -26,6 +26,7 @@ _STACK_POINTER, _COUNTER = 7, 16  # among the registers
 _MOST_FRAMES, _MOST_TOLD = 512, 32
 _LONGEST_NAME = 200
 _MEMORY = 0
+_START_TIME = 19  # among the fields of /proc/PID/stat that follow the name
 _GO_PANIC, _GO_SECTION = 2, b"Go\0\0"  # its status, and the owner of a note in its programs
 # These only pass a fault on, or differ between processors, as __strlen_avx2 and __strlen_evex do.
 _SYSTEM_FILE = re.compile(r"(?:ld|lib(?:c|m|pthread|gcc_s|stdc\+\+|c\+\+(?:abi)?|\w*san))[.-]")
@@ -203,6 +204,14 @@ def read_stack(facts: list[int], exit_status: int | None) -> dict[str, object] |
     return {"frames": [*dict.fromkeys(frames)][:_MOST_TOLD], "unsure": unsure}
 
 
+def birth_of(pid: int) -> tuple[int, int, int] | None:
+    """The checksum of a process's command line, and then two numbers that grow with each birth."""
+    with suppress(OSError):
+        command, stat = (Path(f"/proc/{pid}", name).read_bytes() for name in ("cmdline", "stat"))
+        return zlib.crc32(command), int(stat.rpartition(b")")[2].split()[_START_TIME]), pid
+    return None
+
+
 if __name__ == "__main__":
     pid, status, *facts = map(int, sys.argv[1].split())
     try:
@@ -210,4 +219,5 @@ if __name__ == "__main__":
     except OSError as error:
         stack = None if status >= 0 else {"doubt": f"its stack could not be read ({error})"}
     if stack is not None:
-        os.write(1, f"\nstack {pid} {json.dumps(stack)}\n".encode())
+        birth = f"\nbirth {pid} {json.dumps(birth_of(pid))}"
+        os.write(1, f"{birth}\nstack {pid} {json.dumps(stack)}\n".encode())
