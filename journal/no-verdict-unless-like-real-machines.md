@@ -15,7 +15,8 @@ Independent checks of 984b4db8 found runs that passed or failed for a reason tha
 Winnow must know the callee's protocol before it answers the caller, and whether the caller shows a certificate before it ends the callee's handshake. So it reads the callee's answer a record at a time, and stops once the choice is known.
 A callee that puts all of its answer into one record leaves no place to stop at. Winnow then shows the caller's certificate. If that was asked for and the caller has none, the run has no verdict. No test has such a callee, since OpenSSL sends a record for each message.
 `ssl` cannot set the ciphers of TLS 1.3, and can set only one curve. So Winnow offers the caller's first curve if that lacks X25519, and a run has no verdict if the callee chooses a cipher or a group that the caller did not offer.
-The signature algorithms are still Winnow's own. Two ends that share none are not told apart from a correct pair.
+Nor can `ssl` set the signature algorithms, so two ends that shared none passed. To read the callee's choice, and give no verdict if the caller had not offered it, would also take the verdict from a correct caller with a short list. So Winnow calls OpenSSL through ctypes, and offers the caller's own list. If that cannot be done, a caller that lacks the usual algorithms has no verdict.
+For a client's certificate Winnow still signs with whatever the key allows. The callee's list comes in an encrypted record after the place at which Winnow must answer the caller.
 
 ## Shared networks
 

@@ -12,6 +12,7 @@ CHANGE_OF_CIPHER, HANDSHAKE, ENCRYPTED = b"\x14", b"\x16", b"\x17"
 TLS_1_0, TLS_1_3 = 0x0301, 0x0304
 
 _SERVER_NAME, _GROUPS, _ALPN, _VERSIONS, _LATE_AUTH, _KEY_SHARE = 0, 10, 16, 43, 49, 51
+_SIGNATURES = 13
 _RECORD_HEAD_BYTES, _BYTES_BEFORE_THE_VERSION, _RANDOM_BYTES = 5, 9, 32
 _ASKS_TO_RETRY = sha256(b"HelloRetryRequest").digest()
 _HOST_NAME = re.compile(rb"(?:[\w-]{1,63}(?:\.|\Z))+")
@@ -24,6 +25,7 @@ class ClientHello(NamedTuple):
     ciphers: tuple[int, ...]
     groups: tuple[int, ...]  # for the exchange of keys
     may_be_asked_later: bool  # for its certificate, after the handshake
+    signatures: tuple[int, ...]  # the algorithms with which the server may sign
 
 
 class ServerHello(NamedTuple):
@@ -57,6 +59,7 @@ def read_client_hello(record: bytes) -> ClientHello:
         _numbers(ciphers),
         _numbers(extensions.get(_GROUPS, b"")[2:]),
         _LATE_AUTH in extensions,
+        _numbers(extensions.get(_SIGNATURES, b"")[2:]),
     )
 
 

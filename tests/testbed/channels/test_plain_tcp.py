@@ -741,6 +741,21 @@ def _uses(cipher: str) -> str:
     return f"{_AT_MOST_1_2}; context.set_ciphers('{cipher}')"
 
 
+def _signs_with(*algorithms: str) -> str:
+    """By OpenSSL's own settings, which a context reads as it is made."""
+    settings = "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nSignatureAlgorithms="
+    return (
+        f"open(name := f'{{os.getpid()}}.cnf', 'w').write({settings + ':'.join(algorithms)!r}); "
+        "__import__('ctypes').CDLL(ssl._ssl.__file__).CONF_modules_load_file(name.encode(), 0, 0); "
+        "context = ssl.SSLContext(context.protocol); context.check_hostname = False; "
+        "context.verify_mode = ssl.CERT_NONE; "
+        "context.load_cert_chain(os.environ['CERT'], os.environ['KEY'])"
+    )
+
+
+_BY_SHA256, _BY_SHA384 = (f"{_signs_with(f'ECDSA+SHA{it}')}; {_AT_MOST_1_2}" for it in (256, 384))
+
+
 @pytest.mark.parametrize(
     ("caller", "callee", "agreed"),
     [
@@ -753,10 +768,12 @@ def _uses(cipher: str) -> str:
         (_AT_MOST_1_2, "context.verify_mode = ssl.CERT_OPTIONAL", "TLSv1.2/None"),
         (_on_curve("secp384r1"), "pass", "TLSv1.3/None"),
         (_on_curve("secp384r1"), _on_curve("prime256v1"), "refused"),
+        (_BY_SHA384, "pass", "TLSv1.2/None"),
+        (_BY_SHA384, _BY_SHA256, "refused"),
     ],
     ids=[
         *("no ALPN", "second offer", "TLS 1.2", "retry", "versions", "ciphers", "no certificate"),
-        *("a rare curve", "curves"),
+        *("a rare curve", "curves", "a rare signature", "signatures"),
     ],
 )
 def test_a_caller_over_tls_gets_the_callees_own_choice_or_refusal(

@@ -21,6 +21,7 @@ from winnow.protocols import tls_hellos
 from winnow.protocols.tls_hellos import TLS_1_3, first_record, read_client_hello, read_server_hello
 from winnow.testbed.system.poller import Wire
 from winnow.testbed.wire.tls import OnError, TlsIdentity, TlsWire
+from winnow.testbed.wire.tls_signatures import offer_only
 
 _AT_ANY_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME
 _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----([^-]*)")
@@ -66,6 +67,8 @@ class Interception:
             context.set_ciphers(":".join([*older, "@SECLEVEL=0"]))
         if curves := _curves_in_place_of_the_usual(offers):
             context.set_ecdh_curve(curves[0])
+        if not offer_only(context, offers.signatures):
+            self.on_unlike("Winnow cannot offer just the caller's signature algorithms")
         return context
 
     def _callees_context(self, version: int, protocol: str) -> ssl.SSLContext:
