@@ -51,7 +51,9 @@ An audit hook in the preloaded library hears of each uncaught exception, and lea
 
 ## A silent log
 
-A log that is only for errors and one that has moved look alike. So if a log has had no line, the other text files that the run has written in its folder are searched too. A forbidden line there costs the verdict. All that an image writes lies in that folder, so its shipped log now counts. A log that has moved to syslog, or out of the run's folder, is still not found.
+A log that is only for errors and one that has moved look alike. So if a log has had no line, the other text files that the run has written in its folder are searched too. A forbidden line there costs the verdict. All that an image writes lies in that folder, so its shipped log now counts. 
+The timekeeper stops at each `open` and `connect` anyway, so it now lists what each process of the target writes or calls. Outside files among those are searched too. A process that has called syslog or journald, and has never opened its silent log, has no verdict.
+To give the run a `/dev/log` of its own would let Winnow read those lines, but an ordinary user cannot make that name where the machine lacks it. A run that is not traced, and a datagram that is sent with no `connect`, are still unseen.
 
 ## What an independent attempt found
 

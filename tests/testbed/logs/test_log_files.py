@@ -9,10 +9,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tests.minimize.toy import make_target
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run, toy
+from winnow.testbed.logs import stray_logs
 from winnow.testbed.logs.log_files import LogFile
 from winnow.trace.events import StateChange
 from winnow.trace.targets.target import Target, TargetFile
+from winnow.trace.targets.target_file import load_target
 
 
 def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: Path) -> None:
@@ -232,3 +235,29 @@ def test_a_forbidden_line_in_a_compressed_file_or_over_its_like_does_not_pass(
     target = replace(target, logs=("log",), files=files, check=replace(check, never=("FATAL",)))
     write = {"do": "run", "replica": 0, "command": ["sh", "-c", script]}
     assert run(tmp_path, target, write).summary.outcome.ending == ending
+
+
+_CALL_SYSLOG = "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect_ex('OUTSIDE')"
+
+
+@pytest.mark.parametrize(
+    ("code", "why"),
+    [
+        (_CALL_SYSLOG, "system's log"),
+        (f"{_CALL_SYSLOG}; open('log', 'a')", ""),
+        ("open('OUTSIDE', 'w').write('FATAL')", "logged to moved"),
+        ("open('OUTSIDE', 'w').write('fine')", ""),
+    ],
+    ids=["syslog", "syslog beside a log for errors", "an outside file", "a harmless one"],
+)
+def test_a_silent_log_does_not_pass_if_it_may_have_moved_out_of_the_run(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, code: str, why: str
+) -> None:
+    monkeypatch.setattr(stray_logs, "_SYSTEMS_LOGS", [tmp_path / "moved"] * ("connect" in code))
+    code = f"time.sleep(0.1); react = id; {code.replace('OUTSIDE', str(tmp_path / 'moved'))}"
+    top = 'logs = ["log"]\nprepare = ["touch", "log"]'
+    target = load_target(make_target(tmp_path / "toy", code, top=top))
+    target = replace(target, check=replace(target.check, never=("FATAL",)))
+    summary = run(tmp_path, target, LINK_DOWN).summary
+    assert not summary.violation
+    assert why in summary.unjudged if why else not summary.unjudged

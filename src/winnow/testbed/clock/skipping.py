@@ -206,6 +206,13 @@ class SkippingClock:
         read = dict.fromkeys(map(Path, self._paths_listed_as(b"r")), False)
         return read | dict.fromkeys(map(Path, self._paths_listed_as(b"w")), True)
 
+    def outlets_of(self, owner: Hashable) -> list[Path]:
+        """The files that a process of the target has tried to write, and the Unix sockets that it
+        has called. It is empty if that was not traced.
+        """
+        entries = (each.partition(" ") for each in self._paths_listed_as(b"t"))
+        return [Path(path) for pace, _, path in entries if int(pace) == self._paces.get(owner)]
+
     def _paths_listed_as(self, use: bytes) -> list[str]:
         self._read_listing()
         return [os.fsdecode(it[1:]) for it in self._listed.split(b"\0")[:-1] if it[:1] == use]

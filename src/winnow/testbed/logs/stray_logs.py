@@ -2,15 +2,17 @@
 
 One of the `logs` may get no line in a run because it is only for errors, or because the build now
 logs elsewhere. The file itself cannot show which. But if no file that the run has written holds a
-line that an invariant forbids, it does not matter.
+line that an invariant forbids, it does not matter. What has gone to the system's log cannot be
+searched.
 """
 
 import os
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from winnow.builds.view import resolve
 from winnow.testbed.logs.log_files import LineReader, LogFile
 from winnow.testbed.logs.log_watch import LogWatch
 from winnow.testbed.system.addresses import ProcessId
@@ -18,15 +20,29 @@ from winnow.trace.targets.target import Target
 
 _READ_BYTES = 1 << 20
 _START_BYTES = 1024  # a text has no zero byte there
+_SYSTEMS_LOGS = "/dev/log", "/var/run/syslog", "/var/run/log", "/run/systemd/journal"
 
 
-def stray_texts(folder: Path, logs: Sequence[LogFile]) -> list[Path]:
-    """The other text files that the run has written in its folder, if one of its logs is silent."""
+def may_log_to_the_system(logs: Sequence[LogFile], outlets: Iterable[Path]) -> bool:
+    """Whether a process has called syslog or journald, and never opened one of its silent logs."""
+    silent = {log.find().name for log in logs if log.is_silent}
+    paths = [*outlets] if silent else []
+    has_called = any(path.is_relative_to(each) for path in paths for each in _SYSTEMS_LOGS)
+    return has_called and not silent <= {path.name for path in paths}
+
+
+def stray_texts(folder: Path, logs: Sequence[LogFile], outlets: Iterable[Path]) -> list[Path]:
+    """The other text files that the run has written, if one of its logs is silent. They are those
+    in its folder, and those among its processes' `outlets`.
+    """
     if not any(log.is_silent for log in logs):
         return []
     began_ns = min(log.first_start_ns for log in logs if log.first_start_ns)
     names = tuple(log.find().name for log in logs if not log.is_silent)  # and their rotated files
-    return [it for it in _texts_written(folder, began_ns) if not it.name.startswith(names)]
+    own = (Path(parent, name) for parent, _, files in os.walk(folder) for name in files)
+    outside = (resolve(str(each), str) for each in outlets)
+    texts = (it for it in dict.fromkeys((*own, *outside)) if _is_text_written(it, began_ns))
+    return [it for it in texts if not it.name.startswith(names)]
 
 
 def has_a_violation(text: Path, target: Target) -> bool:
@@ -39,12 +55,10 @@ def has_a_violation(text: Path, target: Target) -> bool:
     return watch.has_seen_any
 
 
-def _texts_written(folder: Path, since_ns: int) -> Iterator[Path]:
-    for parent, _, names in os.walk(folder):
-        for path in (Path(parent, name) for name in names):
-            with suppress(OSError):
-                about = path.lstat()
-                if stat.S_ISREG(about.st_mode) and about.st_mtime_ns > since_ns:
-                    with path.open("rb") as stream:
-                        is_text = b"\0" not in stream.read(_START_BYTES)
-                    yield from [path] * is_text
+def _is_text_written(path: Path, since_ns: int) -> bool:
+    with suppress(OSError):
+        about = path.lstat()
+        if stat.S_ISREG(about.st_mode) and about.st_mtime_ns > since_ns:
+            with path.open("rb") as stream:
+                return b"\0" not in stream.read(_START_BYTES)
+    return False

@@ -4,13 +4,14 @@ Nothing here waits. A settle decides when to ask, and whether a violation has ou
 that counts at once is put in the deployment's `crash`, which ends the run.
 """
 
+from collections.abc import Iterator
 from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from winnow.testbed.deployment import Deployment
-from winnow.testbed.logs.stray_logs import has_a_violation, stray_texts
+from winnow.testbed.logs.stray_logs import has_a_violation, may_log_to_the_system, stray_texts
 from winnow.testbed.processes.member import Member
 from winnow.testbed.verdict.leaks import LeakWatch
 from winnow.testbed.verdict.outages import OutageWatch
@@ -198,9 +199,18 @@ class Referee:
     def _stray_texts(self) -> list[Path]:
         members = self._deployment.supervisor.members if self._readers_of_logs else ()
         logs = [log for member in members for log in member.logs]
-        return stray_texts(self._deployment.workspace.folder, logs)
+        outlets = (path for it in members if not it.spec.image for path in self._outlets_of(it))
+        return stray_texts(self._deployment.workspace.folder, logs, outlets)
+
+    def _outlets_of(self, member: Member) -> Iterator[Path]:
+        """It is lazy, since they are needed only if a log is silent."""
+        yield from self._deployment.clock.outlets_of(member.id)
 
     def _moved_log(self) -> str:
+        for member in self._deployment.supervisor.members if self._readers_of_logs else ():
+            if may_log_to_the_system(member.logs, self._outlets_of(member)):
+                why = "one of its `logs` is silent (have it open that file, or log there alone)"
+                return f"{member} may have sent a violation to the system's log, since {why}"
         for text in self._stray_texts():
             if has_a_violation(text, self._deployment.target):
                 return f"a violation may have been logged to {text.name} (add that file to `logs`)"

@@ -4,6 +4,8 @@
  * absolute path, and a zero byte. Links are not resolved, and a call that then fails is listed too.
  * The new name of a renamed or linked file counts as written, since programs save data in that way.
  * Both names of a rename or link that fails with EXDEV are listed in any case, after an "x".
+ * So is each file that one of the target's processes writes, and each Unix socket that it calls:
+ * after a "t", the number of its pace, and a space.
  */
 #include "timekeeper.h"
 
@@ -11,6 +13,8 @@
 #include <limits.h>
 #include <search.h>
 #include <string.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 const struct opening_call opening_calls[] = {
     {SYS_open, 0},  {SYS_openat, 1}, {SYS_OPENAT2, 1},
@@ -78,24 +82,50 @@ static bool read_path(struct thread *thread, registers *call, int path_argument,
            (*path == '/' || find_folder(thread, folder, whole)) && strcat(whole, path);
 }
 
-static void list(struct thread *thread, registers *call, int path_argument, bool has_folder, char use)
+static void list_once(const char *start, const char *path)
 {
     static void *listed; /* a tree of the entries so far */
-    char path[2 * PATH_MAX], entry[2 * PATH_MAX + 1];
-    if (!read_path(thread, call, path_argument, has_folder, path))
-        return;
-    int length = snprintf(entry, sizeof entry, "%c%s", use, path);
+    char entry[2 * PATH_MAX + 16];
+    int length = snprintf(entry, sizeof entry, "%s%s", start, path);
     if (tfind(entry, &listed, compare_texts))
         return;
     tsearch(strdup(entry), &listed, compare_texts);
     (void)!write(STDOUT_FILENO, entry, length + 1);
 }
 
+static void list_as_targets(struct thread *thread, const char *path)
+{
+    char start[16];
+    snprintf(start, sizeof start, "t%d ", thread->pace);
+    list_once(start, path);
+}
+
+static void list(struct thread *thread, registers *call, int path_argument, bool has_folder, char use)
+{
+    char path[2 * PATH_MAX];
+    bool is_asked_for = notes_files || use == 'x', is_targets = thread->is_targets && use == 'w';
+    if (!(is_asked_for || is_targets) || !read_path(thread, call, path_argument, has_folder, path))
+        return;
+    if (is_asked_for)
+        list_once((char[]){use, 0}, path);
+    if (is_targets)
+        list_as_targets(thread, path);
+}
+
+static void list_called_socket(struct thread *thread, registers *call)
+{
+    struct sockaddr_un address = {0};
+    socklen_t size = earlier((socklen_t)*argument(call, 2), sizeof address - 1);
+    if (read_memory(thread, *argument(call, 1), &address, size) && address.sun_family == AF_UNIX &&
+        *address.sun_path == '/')
+        list_as_targets(thread, address.sun_path);
+}
+
 /* The thread has stopped at the start of any call. */
 void note_opened_file(struct thread *thread, registers *call)
 {
-    if (!notes_files)
-        return;
+    if (call->orig_rax == SYS_connect && thread->is_targets)
+        list_called_socket(thread, call);
     for (size_t at = 0; at < opening_call_count; at++)
         if (opening_calls[at].number == (long)call->orig_rax) {
             int path = opening_calls[at].path_argument;
