@@ -130,6 +130,10 @@ class RoutedNetwork(Network):
             self._routes[switch] = sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
         return self._routes[switch]
 
+    def route_for(self, switch: int, frame: Frame) -> KernelRoute | None:
+        address = IPV4_DST.read(frame.headers)
+        return next((it for it in self.routes_of(switch) if address & it.mask == it.prefix), None)
+
     def _ways_of(self, arrival: Arrival) -> list[Copies]:
         """A loss is not remembered, since a change to a neighbour may end it."""
         known = self._ways[arrival[0]]
@@ -221,12 +225,11 @@ class _Router:
         self._number, self._network = number, network
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
-        network, address = self._network, IPV4_DST.read(frame.headers)
+        network = self._network
         if in_port in network.shut_ports[self._number]:
             return Forwarding(dropped="disabled-port")
         exits, dropped = list(network.worst_way((self._number, in_port, frame))[1]), ""
-        routes = network.routes_of(self._number)
-        route = next((it for it in routes if address & it.mask == it.prefix), None)
+        route = network.route_for(self._number, frame)
         if not exits and route and (self._number, in_port) in network.without_gateway:
             dropped = "no-gateway"
         elif not exits:

@@ -350,6 +350,10 @@ class Deployment:
         if why := self.proxy.why_to_blame() or of_clocks or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
+    def learns_to_check_fairly(self) -> bool:
+        """Whether Winnow's own check may have caused a violation, and will not do so again."""
+        return False
+
     def restart_the_crashed(self) -> None:
         crashed, self._crashed, self.crash = self._crashed, [], None
         for member in crashed:

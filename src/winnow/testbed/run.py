@@ -19,7 +19,12 @@ from winnow.testbed.judgement import Facts, judge
 from winnow.testbed.outside_files import unfrozen_files, why_later_code
 from winnow.testbed.probing import Prober
 from winnow.testbed.processes.installs import local_supplies
-from winnow.testbed.settling.patience import after_any_loading, after_any_outage, after_any_timeout
+from winnow.testbed.settling.patience import (
+    after_any_loading,
+    after_any_outage,
+    after_any_timeout,
+    after_any_unfair_check,
+)
 from winnow.testbed.settling.settle import (
     LONGEST_IN_GRACES,
     Settled,
@@ -135,7 +140,11 @@ class Run:
         return self._known_quiet_s or self.testbed.quiet.delay_s
 
     def start(self) -> None:
-        self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
+        testbed, quiet_s = self.testbed, self._patient_s()
+        limit_s = testbed.target.check.startup_s
+        again = partial(settle, testbed, quiet_s, grace_s=limit_s, patience_s=limit_s)
+        settled = after_any_unfair_check(testbed, start_up(testbed, quiet_s), again)
+        self._end_settle(SETTLE, 0, settled)
         self.startup_s = self.testbed.now_s
         self.testbed.health.note_started()
         # The bug of an older trace may need a replica to be killed in the middle of a long sleep.
@@ -243,6 +252,7 @@ class Run:
             is_hurried=testbed.options.is_varied and bool(line.quiet_s) and not is_last,
         )
         settled = after_any_timeout(testbed, settle_once)
+        settled = after_any_unfair_check(testbed, settled, settle_once)
         if testbed.options.watches_out_grace and not self._is_sought(settled.violation):
             settled = after_any_loading(testbed, settled, settle_once)
         settled = after_any_outage(testbed, settled)

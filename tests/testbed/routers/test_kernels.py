@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from winnow import api
-from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.errors import BadInputError
@@ -277,12 +276,23 @@ def test_a_router_whose_program_forwards_the_packets_is_neither_passed_nor_blame
 
 
 @pytest.mark.skipif(not shutil.which("iptables"), reason="iptables is not installed")
-def test_a_rate_limit_that_the_probes_use_up_is_not_blamed(tmp_path: Path) -> None:
-    limit = "iptables -A FORWARD -m limit --limit 1/second --limit-burst 1 -j ACCEPT"
+@pytest.mark.parametrize(
+    ("rate", "fault", "ending"),
+    [
+        (1, "true", "clean"),
+        (20, "true", "clean"),
+        (20, "iptables -I FORWARD -p tcp --dport 82 -j DROP", "violated"),
+    ],
+)
+def test_a_rate_limit_that_the_probes_use_up_is_not_blamed(
+    tmp_path: Path, rate: int, fault: str, ending: str
+) -> None:
+    limit = f"iptables -A FORWARD -m limit --limit {rate}/second --limit-burst 1 -j ACCEPT"
     script = f"set -e; {ROUTE}; {limit}; iptables -A FORWARD -j DROP"
-    check = f'{REACH}\ntraffic = ["udp:9", "icmp", "tcp:80", "tcp:81", "tcp:82", "tcp:83"]'
-    with pytest.raises(ControllerError, match="limits the rate of packets"):
-        run(tmp_path, TARGET % (script, check), {"do": "settle"})
+    kinds = ["udp:9", "icmp", "tcp:80", "tcp:81", "tcp:82", "tcp:83"]
+    check = f"{REACH}\ntraffic = {json.dumps(kinds[: rate + 1])}"  # a low rate takes long
+    summary = run(tmp_path, TARGET % (script, check), shell(2, fault))
+    assert summary.outcome.ending == ending, summary.outcome
 
 
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:

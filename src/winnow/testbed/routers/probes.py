@@ -10,12 +10,16 @@ A kernel picks one of several next hops by a hash of the flow. So the probe is s
 source ports, until it has gone in as many ways as the router's routes have next hops.
 
 A host first asks for its gateway by ARP, and sends nothing if it gets no answer.
+
+A filter may limit the rate of packets, which it counts in real time. Once some router is known to
+have one, a lost probe is sent again after ever longer rests.
 """
 
 from collections.abc import Callable, Collection, Mapping
 from functools import lru_cache, partial
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
 from time import sleep, thread_time
+from typing import TypeVar
 
 from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
@@ -25,11 +29,13 @@ from winnow.protocols.packets import Packet, packet_at, packet_in
 from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
 from winnow.testbed.routers.kernel import RouterKernel
 
+_Got = TypeVar("_Got")
+
 _FIRST_SOURCE_PORT = 49152
 # So a next hop is missed once in nine million times.
 _FLOWS_FOR_A_NEXT_HOP, _MOST_FLOWS = 16, 16_000
 _HOSTS_FRAME_BYTES = 60
-_REST_S = 1.1
+_REST_S, _SHORTEST_REST_S = 1.1, 0.001
 
 
 class Probes:
@@ -42,7 +48,11 @@ class Probes:
         self._lost: dict[Arrival, Callable[[], object]] = {}
         self._gateways: dict[Place, bytes | None] = {}
         self._gateways_at_revision = -1
-        self.took_s = 0.0  # of CPU time. The caller may set it back
+        self.is_paced, self._needed_s = False, 0.0
+        self._rested_in_vain: dict[
+            int, int
+        ] = {}  # for each router, at which revision of the network
+        self.took_s = 0.0  # of CPU time, and of rests. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
         """The different things that this router does with the flows of a frame. It is a host's own,
@@ -50,7 +60,7 @@ class Probes:
         """
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
-            if not (mac := self._first_hop(entry, probe)):
+            if not (mac := self._first_hop(entry, frame)):
                 self._lost[*entry, frame] = partial(self._ask_for_the_gateway, entry)
                 return [()]
             packet = _outermost(mac + probe[6:])
@@ -59,7 +69,7 @@ class Probes:
         ways: dict[tuple[tuple[int, bytes], ...], None] = {}
         for flow in range(_MOST_FLOWS):
             send = partial(self._cables.try_out, entry, _as_flow(probe, flow))
-            if not (caught := send()):
+            if not (caught := send() or self._after_rests(switch, frame, send) or []):
                 self._lost[*entry, frame] = send
             copies = tuple(sorted((port, _as_new(copy)) for port, copy in caught))
             if copies not in ways:
@@ -78,6 +88,25 @@ class Probes:
             for copies in ways
         ]
 
+    def _after_rests(self, switch: int, frame: Frame, send: Callable[[], _Got]) -> _Got | None:
+        """After a router's first true loss, its others get only twice what has ever been needed."""
+        network, rested_s = self._network, 0.0
+        if not self.is_paced:
+            return None
+        ports = route.ports if (route := network.route_for(switch, frame)) else ()
+        has_a_way = ports and all(network.has_carrier(switch, port) for port in ports)
+        if frame.headers in network.to_be_blocked or not has_a_way:
+            return None
+        is_failing = self._rested_in_vain.get(switch) == network.revision
+        while rested_s < (min(2 * self._needed_s, _REST_S) if is_failing else _REST_S):
+            sleep(rest_s := min(max(rested_s / 2, _SHORTEST_REST_S), _REST_S / 10))
+            rested_s, self.took_s = rested_s + rest_s, self.took_s + rest_s
+            if got := send():
+                self._needed_s = max(self._needed_s, rested_s)
+                return got
+        self._rested_in_vain[switch] = network.revision
+        return None
+
     def router_with_a_rate_limit(self, losses: Collection[Arrival]) -> int | None:
         """Sends lost probes again after a rest, and names a router that then forwards one. Its
         filter counts packets in real time, and Winnow's own have used up what that allows.
@@ -86,16 +115,18 @@ class Probes:
             sleep(_REST_S)
         return next((it[0] for it in lost if self._lost[it]()), None)
 
-    def _first_hop(self, place: Place, frame: bytes) -> bytes | None:
+    def _first_hop(self, place: Place, frame: Frame) -> bytes | None:
         """A host hands its packets to its router, unless that bridges them to its own subnet."""
-        is_on_link = any(_mac_of(it.mac) == frame[:6] for it in self._wiring.hosts.values())
+        mac = frame.original[:6]
+        is_on_link = any(_mac_of(it.mac) == mac for it in self._wiring.hosts.values())
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
             self._network.without_gateway.discard(place)
-            return frame[:6]
+            return mac
         if self._gateways_at_revision != self._network.revision:
             self._gateways, self._gateways_at_revision = {}, self._network.revision
         if place not in self._gateways:
-            self._gateways[place] = self._ask_for_the_gateway(place)
+            ask = partial(self._ask_for_the_gateway, place)
+            self._gateways[place] = ask() or self._after_rests(place[0], frame, ask)
         ignored = self._network.without_gateway
         (ignored.discard if self._gateways[place] else ignored.add)(place)
         return self._gateways[place]

@@ -7,7 +7,7 @@ daemon is out passes no routes on, and no correct fabric could make up for that.
 """
 
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, nullcontext
 from functools import partial
 from pathlib import Path
 from socket import AF_NETLINK, NETLINK_ROUTE
@@ -60,6 +60,7 @@ class RouterTestbed(Testbed):
         self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
         self._macs: dict[Place, bytes] = {}
         self._probed_anew_at_s = 0.0
+        self._limited: tuple[int, int | None] = -1, None  # a revision, and the router found then
         super().__post_init__()
         self.write_templates(self.target, Path)
         self._follow_the_network()
@@ -211,15 +212,27 @@ class RouterTestbed(Testbed):
     def require_a_fair_network(self, failure: str) -> None:
         if neighbour_overflows(self._outside) > self._overflows:
             raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
-        if self.network.unexplained_losses and not self._crashed:
+        if not self._crashed and (router := self._router_with_a_rate_limit()):
+            raise ControllerError(f"{failure}. {_LIMITED.format(router)}", Reason.UNCONFIRMED)
+        super().require_a_fair_network(failure)
+
+    def learns_to_check_fairly(self) -> bool:
+        if self._probes.is_paced or not self._router_with_a_rate_limit():
+            return False
+        self._probes.is_paced = True
+        self._probe_anew()
+        return True
+
+    def _router_with_a_rate_limit(self) -> int | None:
+        """It rests once for each state of the network."""
+        losses, revision = self.network.unexplained_losses, self.network.revision
+        if self._limited[0] != revision:
             checked_s = self.poller.stalls.checked_s
-            with self.stand_in.on_duty():
-                router = self._probes.router_with_a_rate_limit(self.network.unexplained_losses)
+            with self.stand_in.on_duty() if losses else nullcontext():
+                self._limited = revision, self._probes.router_with_a_rate_limit(losses)
             # That rest comes after the violation, and so cannot have caused it.
             self.poller.stalls = self.poller.stalls._replace(checked_s=checked_s)
-            if router is not None:
-                raise ControllerError(f"{failure}. {_LIMITED.format(router)}", Reason.UNCONFIRMED)
-        super().require_a_fair_network(failure)
+        return self._limited[1]
 
     def can_have(self, line: Line) -> bool:
         return suits_routers(line) and (

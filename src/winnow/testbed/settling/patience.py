@@ -24,6 +24,13 @@ def after_any_outage(testbed: Testbed, settled: Settled) -> Settled:
     return Settled(None, was_starved=True, unjudged=_UNTIMED)
 
 
+def after_any_unfair_check(
+    testbed: Testbed, settled: Settled, settle_once: Callable[[], Settled]
+) -> Settled:
+    is_unfair = settled.violation and not testbed.crash and testbed.learns_to_check_fairly()
+    return settle_once() if is_unfair else settled
+
+
 def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> Settled:
     """Settles, and does so again if a half-open connection may be what kept the network unsound.
 
