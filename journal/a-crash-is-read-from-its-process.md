@@ -19,7 +19,10 @@ The tracer holds the dying thread, and starts `unwinder.py`, which calls libdw t
 - At first the tracer waited for the unwinder. That stops all traced processes, and Winnow with them. Now only the dying process is held, and Winnow gives no input until it has gone.
 - A handler that ends with `kill(getpid(), …)` gives the signal to another thread, as glog's does. So the registers of the caught fault are kept.
 
-**Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. An ignored signal now ends a timed `epoll_wait` with EINTR there, as a pause always did. At first it so ended a socket's timeout too, and a test of a correct controller failed. Such a call is now begun again once, with the ignored signals blocked, so it can end late by up to its timeout.
+**Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. The kernel wakes a traced thread even for a signal that it ignores, so a socket's timeout ended with EINTR, and a test of a correct controller failed. Such a call is now begun again once, with the ignored signals blocked, so it can end late by up to its timeout.
+
+That would make the timers of an event loop late, so a timed `epoll_wait` needs to know when it began. The watcher could learn that only by stopping every call, or by a filter, which it must not have. So the preloaded library notes the time, and waits for the rest when the watcher tells it that the signal was an ignored one.
+It leaves `epoll_pwait` alone, whose caller counts on seeing each handled signal, and it cannot reach a static program. Both keep their EINTR, as after a pause.
 
 ## What names a crash
 
@@ -40,6 +43,21 @@ The aim was to know it by its status and last message, and to delete the runs th
 The last line is often a farewell, so the runs stay. What changed is the rule for a line that is absent. It is excused if the crash keeps a message of the recording's that is no farewell and was never survived, though some crashes still have the line. Those runs are now made on the recorded build, and `winnow verify` applies the rule to results of 8c64a323 without runs.
 
 A farewell is known by a short list of words, and the corpus says "bye", so the two hits that were mended flatter that list. The cure has a twin, which 984b4db8 had right and which is now the corpus's 35th case: one trace brings two bugs by chance, and both end with a farewell that is not on the list.
+
+We then tried to excuse a line only if few of the eight crashes of the whole trace have it. Each cell has the false hits for the twin, and the false misses for a chance remark, of 200 draws each:
+
+| At most so many have the line | It comes in 10% of the crashes | In 50% | Wrong in the corpus |
+|---|---|---|---|
+| **any number** | 200 and 0 | 169 and 31 | 5 |
+| 2 | 192 and 8 | 35 and 165 | 4 |
+| 1 | 170 and 30 | 5 and 195 | 4 |
+| 0, as at 984b4db8 | 91 and 109 | 0 and 200 | 5 |
+
+Each pair adds up to 200, since the two differ only in their words. A limit of 1 or 2 would suit the corpus, whose twin comes every other time and whose remark once in eight, but it only moves the error. So none was kept.
+
+## A supervised exit
+
+A child's plain exit could count if the same command is then run in its place, as for [a fault at the start](#feature-tests). That was not built. A loop that polls with a failing helper looks the same. So does a controller that exits on purpose when it loses its lease, and has a supervisor for just that reason, and 984b4db8 passes both.
 
 ## The check of a fix
 

@@ -322,6 +322,23 @@ def test_an_ignored_signal_does_not_restart_a_sockets_timeout(tmp_path: Path) ->
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
+def test_an_ignored_signal_neither_ends_a_timed_epoll_wait_nor_begins_it_anew(
+    tmp_path: Path,
+) -> None:
+    code = """
+        import ctypes, select, subprocess
+        subprocess.Popen(["sleep", "1.5"])
+        epoll, event = select.epoll(), ctypes.create_string_buffer(12)
+        began_s = time.monotonic()
+        count = ctypes.CDLL(None).epoll_wait(epoll.fileno(), event, 1, 2000)
+        took_s = time.monotonic() - began_s
+
+        def react(switch):
+            assert count == 0 and 2 <= took_s < 3.5, (count, took_s)
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
 def test_a_controller_that_keeps_a_late_starters_stat_open_is_not_blamed(tmp_path: Path) -> None:
     code = """
         import subprocess

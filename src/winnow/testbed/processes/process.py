@@ -19,7 +19,7 @@ from winnow.testbed.clock.skipping import TIMEKEEPER, SkippingClock
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
 from winnow.testbed.system import reaper
-from winnow.testbed.system.deaths import Death, Deaths, can_watch, start_watcher
+from winnow.testbed.system.deaths import WATCHED_VARIABLE, Death, Deaths, can_watch, start_watcher
 from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
@@ -65,6 +65,7 @@ class Process:
         tracing = clock.tracing
         watches = may_watch and not tracing and can_watch(TIMEKEEPER)
         env = {**env, reaper.TRACING_VARIABLE: f"{os.getpid()}:" if watches else tracing}
+        env |= {WATCHED_VARIABLE: "1"} if watches else {}
         if entrance.words:  # the folder may exist only there
             env[reaper.ENTRANCE_VARIABLE], folder = f"{entrance.words}:{folder}", Path("/")
         self._poller = poller

@@ -19,6 +19,7 @@ from winnow.trace.stacks import CallStack
 
 # If this is set to 1, no watcher is started, so that a debugger can attach from outside.
 UNWATCHED_VARIABLE = "WINNOW_UNWATCHED"
+WATCHED_VARIABLE = "WINNOW_WATCHED"  # is for processes/native/ignored_signals.c
 UNREAD = CallStack(doubt="Winnow could not read its stack")
 
 

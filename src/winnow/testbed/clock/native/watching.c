@@ -14,6 +14,7 @@
 
 #define ERESTART_UNLESS_HANDLED 514
 #define SYS_EPOLL_PWAIT2 441
+#define KNOWS_ITS_TIME 0x776f6e6e69572e2eL /* see processes/native/ignored_signals.c */
 #define MOST_SHIELDS 256
 #define BIT_OF(signal) (1UL << ((signal) - 1))
 
@@ -55,8 +56,8 @@ static struct shield *shield_of(pid_t thread)
 
 /* The kernel drops a signal that a program ignores, unless the program is traced. A call such as
  * `recv` with a timeout then fails with EINTR. So it is begun again, and no further such signal can
- * make it later still. A timed epoll_wait keeps its EINTR, as after a pause: its callers know how
- * much time is left, and their timers must not be late. */
+ * make it later still. The timer of a timed epoll_wait must not be late. So that call goes back to
+ * Winnow's library, which knows how much time is left, or else keeps its EINTR, as after a pause. */
 static bool hides_ignored_signal(pid_t thread, int signal)
 {
     registers call;
@@ -67,6 +68,12 @@ static bool hides_ignored_signal(pid_t thread, int signal)
     uint64_t by_default = BIT_OF(SIGCHLD) | BIT_OF(SIGURG) | BIT_OF(SIGWINCH);
     uint64_t ignored = proc_number(thread, "status", "SigIgn: %lx") |
                        (by_default & ~proc_number(thread, "status", "SigCgt: %lx"));
+    if (ignored & BIT_OF(signal) && is_epoll && (int)call.r10 >= 0 &&
+        ptrace(PTRACE_PEEKDATA, thread, call.rsi + sizeof(uint32_t), 0) == KNOWS_ITS_TIME) {
+        call.rax = -ERESTART;
+        ptrace(PTRACE_SETREGS, thread, 0, &call);
+        return false;
+    }
     struct shield *shield = shield_of(0);
     if (!(ignored & BIT_OF(signal)) || (is_epoll && (int)call.r10 >= 0) ||
         call.orig_rax == SYS_EPOLL_PWAIT2 || !shield ||
