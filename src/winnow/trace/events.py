@@ -145,6 +145,8 @@ class Header(Struct, frozen=True):
     # Whether a fault in any process of a command is a crash, and not only the command's own exit.
     # A replay counts that only if its recording did.
     sees_children_die: bool = False
+    # Whether each machine has a TMPDIR of its own. In a replay it has if it had in the recording.
+    parts_temporary_files: bool = False
 
 
 class Summary(Struct, frozen=True):

@@ -32,12 +32,14 @@ class Machine:
         shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
         self._specs = _specs_on(number, layout)
+        is_parted = around.options.parts_temporary_files
+        env = {"TMPDIR": str(workspace.temporary_dir(number))} if is_parted else {}
         for spec in self._specs.values():
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
             new_root = partial(ImageRoot, workspace, layout, process)
             self.members[spec.name] = Member(
-                process, spec, shared | own, around, workspace.view.place_of, new_root
+                process, spec, shared | own, around, workspace.view.place_of, new_root, env
             )
         self._controller, self._workspace = layout.controller, workspace
         if old := around.target.old_build:

@@ -77,6 +77,7 @@ class Member:
     around: Surroundings
     place_of: Callable[[str], str]  # see `BuildView`
     new_root: Callable[[Image, Mapping[str, str]], ImageRoot]
+    machines_env: Mapping[str, str]  # for all that runs outside an image
     process: Process | None = None  # from the latest start, which may have ended
     is_alive: bool = False
     is_due: bool = False  # it is to start once the processes that it needs are ready
@@ -198,7 +199,10 @@ class Member:
         if root:
             self._fill_volumes(root)
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {"PYTHONUNBUFFERED": "1", **(root.env if root else os.environ)}
+        env = {
+            "PYTHONUNBUFFERED": "1",
+            **(root.env if root else {**os.environ, **self.machines_env}),
+        }
         pinned = self.spec.image.variables if root and self.spec.image else {}
         env |= {**self._seeds, **pinned, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}

@@ -90,6 +90,9 @@ class Workspace:
     def places_of_old_build(self, old: Target) -> dict[str, str]:
         return self.places_of(old) | {"here": str(self.folders.old)}
 
+    def temporary_dir(self, machine: int) -> Path:
+        return _made(self.folder / f"tmp-{machine}")
+
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
 
