@@ -198,11 +198,9 @@ class Member:
         root = self._root if (is_own or in_image) and command[0] != "{python}" else None
         if root:
             self._fill_volumes(root)
+        inherited = root.env if root else {**os.environ, **self.machines_env}
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {
-            "PYTHONUNBUFFERED": "1",
-            **(root.env if root else {**os.environ, **self.machines_env}),
-        }
+        env = {"PYTHONUNBUFFERED": "1", **inherited}
         pinned = self.spec.image.variables if root and self.spec.image else {}
         env |= {**self._seeds, **pinned, **context.env}
         env |= {name: expand(text, context.placeholders) for name, text in added.items()}

@@ -49,9 +49,7 @@ class Probes:
         self._gateways: dict[Place, bytes | None] = {}
         self._gateways_at_revision = -1
         self.is_paced, self._needed_s = False, 0.0
-        self._rested_in_vain: dict[
-            int, int
-        ] = {}  # for each router, at which revision of the network
+        self._rested_in_vain: dict[int, int] = {}  # by router, at which revision of the network
         self.took_s = 0.0  # of CPU time, and of rests. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
