@@ -21,6 +21,7 @@ Only the last design was built, so the others have arguments and no figures.
 - Timestamps, selective acknowledgements and window scaling are taken out of the handshake.
 - What a kernel sends into a link with no carrier never reaches Winnow, and only that kernel's timer would repeat it. Duplicate acknowledgements cannot hurry that, as Linux counts no more of them than it has segments out. So a connection between a link's own addresses is reset after a flap, as stored traces expect. Any other may take a detour. For ten seconds after a change, no time is skipped while such a one waits for that timer and has a route.
 - A signed segment cannot be made without the key. Such a session passes untouched, and a violation then gives no verdict.
+  Correct BIRD with a password then failed its start in 26 of 141 runs on loaded cores. We suspected the wait for sessions, but the segments showed the cause: when both routers sent their KEEPALIVE at once, each kernel put off its acknowledgement, and kept its next message back until it had the other's. The hold time was skipped within those 40 ms. Now no time is skipped while such data is unacknowledged, for up to half a second. Then 0 of 78 failed, and a run took 0.6 s where it had taken 0.3.
 
 ## The kernel's other timers
 

@@ -20,6 +20,7 @@ from winnow.testbed.recorder import record
 from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Settle, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.outcome import Reason
+from winnow.trace.output import output_of
 from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets.target_file import load_target
@@ -194,6 +195,16 @@ def test_sessions_with_a_password_come_up_and_are_not_blamed(tmp_path: Path) -> 
     with pytest.raises(ControllerError, match="a call with a TCP password") as raised:
         run(tmp_path, target, "ring:2", SETTLE)
     assert raised.value.reason is Reason.UNCONFIRMED
+
+
+def test_no_hold_timer_is_skipped_while_a_kernel_puts_off_a_signed_acknowledgement(
+    tmp_path: Path,
+) -> None:
+    target = bird_with(tmp_path, "  bfd;", '  password "secret";')
+    for _ in range(3):  # it takes both routers greeting at once, as they mostly do
+        trace = run(tmp_path, target, "ring:2", SETTLE | {"wait": 30})
+        assert trace.summary.outcome.ending == "clean"
+        assert not [each for each in output_of(trace) if "Hold timer expired" in each.text]
 
 
 def test_the_first_input_waits_for_a_session_that_no_route_needs(tmp_path: Path) -> None:

@@ -138,6 +138,7 @@ class RouterTestbed(Testbed):
         if self.now_s - self.changed_s < _LONGEST_WAIT_FOR_A_KERNEL_S and self.is_still:
             self._raised = {it for it in self._raised if self._kernels[it[0]].is_asking_at(it[1])}
             self.is_still = not (self._raised or self.wiring.awaits_a_kernel())
+        self.is_still = self.is_still and not self.wiring.awaits_an_acknowledgement()
         return super()._skip(longest_s)
 
     @property

@@ -40,6 +40,7 @@ from winnow.trace.targets.processes import ChannelSpec
 from winnow.trace.targets.routers import LINK_STATE_CHANNELS
 
 _SIGNATURE_OPTIONS = (19, 29)  # TCP-MD5 and TCP-AO
+_LONGEST_DELAY_OF_AN_ACK_S = 0.5  # RFC 1122, 4.2.3.2
 _UDP_HEADER_BYTES = 8
 _TO_ANNOUNCE_A_LINK_S = 6.0  # OSPF lets a router renew its advertisement every 5 s
 _MOST_LANES = 4096  # a process may send each datagram from a new socket
@@ -75,6 +76,8 @@ class RouterWiring(ProcessWiring):
         self._in_need: dict[Stream, None] = {}
         self._lanes: dict[tuple[object, ...], _Lane] = {}  # the one used longest ago comes first
         self._unrecorded = ""
+        # The latest data that a router has sent on a connection which passes untouched, and when.
+        self._unacknowledged: dict[tuple[int, Sockets], tuple[Packet, float]] = {}
         self._alive: set[ProcessId] = set()
         links = ((switch, link.port) for switch, it in kernels.items() for link in it.plan.links)
         names = " ".join(self._layout.processes).lower()
@@ -172,7 +175,20 @@ class RouterWiring(ProcessWiring):
                 for channel in stream.channels:
                     self.note_use(channel)
         else:
+            if segment.data and packet.source in self._own(place[0]):
+                self._unacknowledged[place[0], there] = packet, self.poller.real_s
             self._cables.cross(place, frame)
+
+    def awaits_an_acknowledgement(self) -> bool:
+        """Winnow cannot acknowledge a signed segment. The receiver's kernel puts that off in real
+        time, and until then the sender's keeps its next message back.
+        """
+        since_s = self.poller.real_s - _LONGEST_DELAY_OF_AN_ACK_S
+        for key, (packet, sent_s) in list(self._unacknowledged.items()):
+            if sent_s > since_s and self._kernels[key[0]].is_about_to_repeat(packet):
+                return True
+            del self._unacknowledged[key]
+        return False
 
     def _note_signed(self, place: Place, call: Segment) -> None:
         self._ports_to_call.discard(place)
