@@ -142,9 +142,10 @@ class Discovery(NamedTuple):
     address: bytes  # that it asks or answers for
 
 
-def arp_sender_in(frame: bytes) -> bytes:
-    """The MAC address that a message of ARP gives for its sender."""
-    return frame[contents_at(frame) + 8 :][:6]
+def arp_sender_in(frame: bytes) -> tuple[bytes, bytes]:
+    """The MAC and IP addresses that a message of ARP gives for its sender."""
+    message = frame[contents_at(frame) :]
+    return message[8:14], message[14:18]
 
 
 def discovery_in(frame: bytes, packet: Packet | None) -> Discovery | None:

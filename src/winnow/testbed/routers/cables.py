@@ -62,7 +62,7 @@ class Cables:
         self._unanswered: set[tuple[Place, bytes]] = set()  # what the host at a port has asked for
         self._answer: bytes | None = None
         self._is_asking = False
-        self._hosts_macs = {bytes.fromhex(it.mac.replace(":", "")) for it in wiring.hosts.values()}
+        self._askers: set[tuple[bytes, bytes]] = set()  # the addresses of hosts that have asked
         poller.watch(tap.fileno(), self.read)
 
     def cross(self, exit_: Place, frame: bytes) -> None:
@@ -109,7 +109,7 @@ class Cables:
                 self.on_frame(place, frame, packet)
 
     def _discover(self, place: Place, frame: bytes, discovery: Discovery) -> None:
-        if discovery.is_question and frame[6:12] in self._hosts_macs:
+        if discovery.is_question and arp_sender_in(frame) in self._askers:
             return  # a bridge has flooded a host's question for its own router
         if far_end := self.far_end(place):
             if not discovery.is_question:
@@ -121,9 +121,9 @@ class Cables:
             self.hand_to(place, answer.original)
         elif discovery.is_question:
             self._have_asked_in_vain.add(place[0])
-        elif (place, discovery.address) in self._unanswered and frame[:6] in self._hosts_macs:
+        elif (place, discovery.address) in self._unanswered and not frame[0] & 1:  # no broadcast
             self._unanswered.remove((place, discovery.address))
-            self._answer = arp_sender_in(frame)
+            self._answer, _ = arp_sender_in(frame)
             if not self._is_asking:
                 self._late_probe = self._late_probe or _LATE_ANSWER.format(place[0])
 
@@ -133,6 +133,7 @@ class Cables:
         with self.lock:
             self._take(self._tap.frames())
             self._unanswered.add((place, address))
+            self._askers.add(arp_sender_in(question.original))
             self._answer, self._is_asking = None, True
             self._tap.send(place, question.original)
             self._take(self._tap.frames())
