@@ -35,6 +35,19 @@ The first fuzz run of a process that meets a refusal after its start has no verd
 A name that one build makes or removes is still unseen until the next input. So a failure has no verdict if the failing build was running while the other changed any name. That is wider than the old test, which looked for the name in the log or among the opened files:
 a true crash of the old build beside a new socket in `{here}` now has no verdict. A narrower test would have to see every `stat` and `access`, and the timekeeper does not.
 
+## A folder for each machine
+
+Replicas share `{here}`, the build and /tmp, which real machines would not. Only the first two options were built.
+
+| Option | Why |
+|---|---|
+| A copy of `{here}` for each machine | 7 of 86 tests of channels and upgrades failed, all with toys whose replicas signal to each other through a file there. Users' targets and stored traces may do the same |
+| **A `TMPDIR` for each machine** | It costs one `mkdir`. The folder lies beside `{state_dir}`, so a rename works. It reaches whatever asks for the temporary folder, but not Java, nor a path that is written out |
+| A build for each machine | For Osprey's 5,666 files a copy took 0.25 s and an overlay 1.2 ms (medians of 5). But only a traced run may have an overlay, so three replicas would start 0.5 s later in real time. And a path that `install` has written needs a mount namespace for each machine |
+| An overlay on /tmp for each machine | A rename from there into `{state_dir}` would begin to fail, and files that a user has put in /tmp for the replicas to share would be parted |
+| No verdict if one machine has read what another wrote over its own file | A lease in a file, and a cache in the build, look just the same. True failures of such controllers would all lose their verdicts |
+| The same, unless the failure comes again with the folders apart | That would spare them, at the price of further runs for each failure. A worker makes none, so a night would still blame. It is the next thing to try |
+
 ## An image's /tmp
 
 | Option | Why |
