@@ -4,8 +4,9 @@
     python -m bench.farm.burst --machines 250 --jobs 500 --teams 8 --coordinators 10 --ingest 10
 
 Each machine has its own key and connections. Its replays only take time, but its traces, logs and
-answers are as large as real ones, and the searches are real. With --config it uses a farm that is
-running, whose machines must have been started with `bench.farm.fleet`.
+answers are as large as real ones, and the searches are real. Each process that sends other traces
+does so through one client. With --config it uses a farm that is running, whose machines must have
+been started with `bench.farm.fleet`.
 """
 
 import argparse
@@ -17,7 +18,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -27,17 +28,19 @@ from statistics import median
 from typing import Literal, NamedTuple
 
 from bench.disguise import disguised
-from bench.farm.rig import Rig, cpu_s, local_farm, machine, percentile, running_farm
+from bench.farm.rig import Rig, local_farm, machine, percentile, running_farm
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.client import FarmError
 from winnow.farm.model.jobs import Job
 from winnow.farm.operate.local import LocalFarm
+from winnow.trace.topologies.topology_file import load_topology
 
 TRACE_BYTES, LOG_BYTES, DETAIL_BYTES = 2_800_000, 70_000, 5000
 INPUTS, SUSPECTS, CAUSES = 2000, 12, 3
 LARGE_BY = 6  # as a trace of a million events is
-SENDERS = 16  # in each process
+TOPOLOGY = load_topology("fat-tree:400")  # a coordinator checks it at each upload
+SENDERS = 64  # in each process
 HISTORIES = 60  # so many jobs' histories are read
 
 
@@ -64,8 +67,8 @@ def _trace_of(upload: Upload, replay_s: float, padding: bytes) -> bytes:
     planted = Planted(
         bug, replay_s, suspects=tuple(suspects), log_bytes=LOG_BYTES, detail_bytes=DETAIL_BYTES
     )
-    name = os.urandom(8).hex()
-    return standin_trace(planted, f"look{upload.seed}", name, padding[: scale * TRACE_BYTES])
+    name, padding = os.urandom(8).hex(), padding[: scale * TRACE_BYTES]
+    return standin_trace(planted, f"look{upload.seed}", name, padding, topology=TOPOLOGY)
 
 
 def _send(
@@ -75,14 +78,13 @@ def _send(
     plain = _trace_of(Upload(0, "saved"), replay_s, padding)
     traces = {it: _trace_of(it, replay_s, padding) for it in uploads if it.kind != "saved"}
     clients = {it: rig.new_client(tokens[it.team]) for it in traces}
-    savers = [rig.new_client() for _ in range(SENDERS)]
 
     def send(upload: Upload) -> Sent:
         trace, client = traces.get(upload) or disguised(plain), clients.get(upload)
         if client and upload.kind == "urgent":
             client.priority = "urgent"
         time.sleep(max(upload.due_unix_s - time.time(), 0))
-        receipt = (client or random.choice(savers)).submit(trace, minimize=client is not None)
+        receipt = (client or rig.client).submit(trace, minimize=client is not None)
         return Sent(upload, receipt.job, time.time() - upload.due_unix_s)
 
     with ThreadPoolExecutor(SENDERS) as pool:
@@ -100,20 +102,6 @@ def _uploads(options: argparse.Namespace, began_unix_s: float) -> list[list[Uplo
     count = round(options.ingest * 1e9 / 60 * options.ingest_s / TRACE_BYTES)
     moments_s = sorted(random.uniform(0, options.ingest_s) for _ in range(count))
     return [failures, [Upload(began_unix_s + at_s, "saved") for at_s in moments_s]]
-
-
-def _cpu_by_role_s(rig: Rig, fleets: list[subprocess.Popen[bytes]]) -> Counter[str]:
-    """A store's blob server and its NATS server are in its process group."""
-    groups, spent_s = {node.pid: node.role for node in rig.farm.nodes()}, Counter[str]()
-    for path in Path("/proc").glob("[0-9]*"):
-        with suppress(OSError):
-            pid, command = int(path.name), (path / "cmdline").read_text()
-            role: str | None = groups.get(os.getpgid(pid))
-            if role == "store":
-                role = next((it for it in ("nats", "blobs") if it in command), "ledger")
-            if role or pid in (each.pid for each in fleets):
-                spent_s[role or "stand-ins"] += cpu_s(pid)  # type: ignore[assignment]
-    return spent_s
 
 
 def _lose_a_zone(rig: Rig, fleets: list[subprocess.Popen[bytes]]) -> None:
@@ -189,10 +177,10 @@ def measure(rig: Rig, fleets: list[subprocess.Popen[bytes]], options: argparse.N
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
         sending = pool.map(partial(_send, rig.farm.folder, tokens, options.replay_s), parts)
         time.sleep(max(began_unix_s - time.time(), 0))
-        before_s = _cpu_by_role_s(rig, fleets)
+        before_s = rig.cpu_by_role_s(fleets)
         sent = [each for part in sending for each in part]
     jobs = _wait_for(rig, {it.job for it in sent if it.job}, began_unix_s + options.limit_s)
-    spent_s, replays = _cpu_by_role_s(rig, fleets) - before_s, sum(job.replays for job in jobs)
+    spent_s, replays = rig.cpu_by_role_s(fleets) - before_s, sum(job.replays for job in jobs)
     upload_of = {it.job: it.upload for it in sent}
     _report_jobs(rig, [it for it in jobs if upload_of[it.job].kind == "failure"], began_unix_s)
     for kind in ("large", "urgent"):

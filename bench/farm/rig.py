@@ -6,8 +6,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest.mock import patch
 
@@ -61,6 +62,19 @@ class Rig:
             for process in processes:
                 process.kill()
                 process.wait()
+
+    def cpu_by_role_s(self, fleets: Sequence[subprocess.Popen[bytes]] = ()) -> Counter[str]:
+        """A store's blob server and its NATS server are in its process group."""
+        groups, spent_s = {node.pid: node.role for node in self.farm.nodes()}, Counter[str]()
+        for path in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                pid, command = int(path.name), (path / "cmdline").read_text()
+                role: str | None = groups.get(os.getpgid(pid))
+                if role == "store":
+                    role = next((it for it in ("nats", "blobs") if it in command), "ledger")
+                if role or pid in (each.pid for each in fleets):
+                    spent_s[role or "stand-ins"] += cpu_s(pid)  # type: ignore[assignment]
+        return spent_s
 
     def config_of_machine(self, number: int) -> Path:
         farm, path = self.farm.config(), self.farm.folder / f"machine{number}.json"

@@ -60,7 +60,12 @@ class Planted(Struct, frozen=True):
 
 
 def standin_trace(
-    planted: Planted, look: str, run_id: str, padding: bytes = b"", target: Target = TARGET
+    planted: Planted,
+    look: str,
+    run_id: str,
+    padding: bytes = b"",
+    target: Target = TARGET,
+    topology: Topology = TOPOLOGY,
 ) -> bytes:
     """Traces with the same `look` are in one group."""
     violation = Violation("loop", (Witness(look, "link 1-2", "a frame goes round"),))
@@ -68,7 +73,7 @@ def standin_trace(
     attachments = {"planted": msgspec.msgpack.encode(planted), "padding": padding}
     attachments[FIRST_GUESS] = msgspec.msgpack.encode(planted.first_guess)
     return encode_trace(
-        Trace(Header(run_id, "fuzz", 0.0, target, TOPOLOGY), [], summary, attachments)
+        Trace(Header(run_id, "fuzz", 0.0, target, topology), [], summary, attachments)
     )
 
 
