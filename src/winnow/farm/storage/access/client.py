@@ -87,9 +87,8 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
     async with contextlib.aclosing(Caller(access)) as caller, connect_blobs(access) as blobs:
         storage = ReplicatedStorage(caller, blobs, folder)
         for_ledger = [storage.ledger.run(), storage.monitor.run()] if access.ledger_secret else []
-        running = start_watched(
-            keep_running(storage.bus.run(), blobs.keep_following(), *for_ledger)
-        )
+        for_blobs = blobs.keep_following(), blobs.keep_trying_the_distrusted()
+        running = start_watched(keep_running(storage.bus.run(), *for_blobs, *for_ledger))
         try:
             # Waits briefly for the stores. On a healthy farm the node's first message is then not
             # lost, and it does not begin by reporting that there is no quorum.

@@ -24,6 +24,7 @@ from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
 
 ASK_EVERY_S = 0.25
+ASK_THE_SERVING_EVERY_S = 0.5
 ASK_OTHERS_EVERY_S = 0.75  # those that do not vote, of which a large farm has many
 # After this long without an answer, a store counts as unreachable.
 FRESH_S = 2.0
@@ -162,14 +163,16 @@ class StoreMonitor:
             # A store that only the file lists is not asked until the others know of it.
             store = next((it for it in self._caller.members.stores if it.name == name), None)
             asked_s = time.monotonic()
-            if store and (report := await self._caller.report(store)) is not None:
+            report = await self._caller.report(store) if store else None
+            if store and report:
                 self._heard[store.name] = (time.monotonic(), report)
                 if report.unix_s is not None and store in self._caller.access.voters:
                     self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
             if time.monotonic() - asked_s < FRESH_S:  # only a pause makes a call take longer
                 self._asked_at_s[name] = time.monotonic()
+            pause_s = ASK_THE_SERVING_EVERY_S if report and report.is_serving else ASK_EVERY_S
             is_voter = store in self._caller.access.voters
-            await asyncio.sleep(ASK_EVERY_S if is_voter else ASK_OTHERS_EVERY_S)
+            await asyncio.sleep(pause_s if is_voter else ASK_OTHERS_EVERY_S)
 
     async def _keep_saving(self) -> None:
         """Keeps the furthest version of the replicated log that has been seen in a file on this

@@ -31,6 +31,7 @@ from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.hedging import HEDGE_S, Answer, TooFewAnswersError, first_answers
 from winnow.farm.storage.blobs.membership import on_the_present_stores, vouched_for
 from winnow.farm.storage.blobs.remote import (
+    DISTRUST_S,
     LONG_AGO_UNIX_S,
     PATIENCE_S,
     PREFIXES,
@@ -43,6 +44,7 @@ from winnow.farm.storage.blobs.remote import (
     remote_stores,
 )
 from winnow.farm.storage.blobs.sealed import (
+    HASHED_AT_ONCE_BYTES,
     Key,
     SealedReader,
     WrongBytesError,
@@ -108,8 +110,16 @@ class StoredBlobs:
             with contextlib.suppress(CallFailedError):
                 await random.choice(self._stores).ask_for_members()
 
+    async def keep_trying_the_distrusted(self) -> None:
+        """An echo that fails renews the distrust, so no transfer need wait to find that out."""
+        while True:
+            await asyncio.sleep(DISTRUST_S / 2)
+            distrusted = (store for store in self._stores if store.is_distrusted)
+            await asyncio.gather(*(store.echo() for store in distrusted), return_exceptions=True)
+
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
-        manifest = await asyncio.to_thread(manifest_of, source)
+        is_small = isinstance(source, bytes) and len(source) <= HASHED_AT_ONCE_BYTES
+        manifest = manifest_of(source) if is_small else await asyncio.to_thread(manifest_of, source)
         key = Key(digest(manifest.encode()), generation)
         return (await self._save_past_tombstones(key, source, manifest)).blob_id
 

@@ -26,7 +26,6 @@ import zlib
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
-    AsyncIterator,
     Iterable,
     Iterator,
     Mapping,
@@ -48,14 +47,14 @@ from winnow.farm.storage.blobs.sealed import (
     KEY_PATTERN,
     MAX_MANIFEST_BYTES,
     Key,
-    SealedReader,
     WrongBytesError,
-    first_line,
+    checked_chunk,
+    checked_manifest,
     is_sound,
-    joined,
+    size_of_chunk,
 )
 from winnow.farm.storage.blobs.watching import WatchedFolder
-from winnow.trace.hashing import CHUNK_BYTES
+from winnow.trace.hashing import CHUNK_BYTES, Manifest
 
 # Once a disk is down to its reserve, blobs of open jobs may fill this part of the reserve. The rest
 # is kept for the ledger.
@@ -132,15 +131,16 @@ class BlobFolder:
         """Writes and syncs a copy. Any copy that was there is replaced, since it may be damaged."""
         if self._path(key, _DELETED).exists():
             raise WasDeletedError(f"{key} was deleted")
-        pieces, start = aiter(checked), b""
-        while len(start) <= SMALL_BYTES:
+        pieces, start = aiter(checked), list[bytes]()
+        while sum(map(len, start)) <= SMALL_BYTES:
             if (piece := await anext(pieces, None)) is None:
-                await self._small_saves.do((key, start))
+                await self._small_saves.do((key, b"".join(start)))
                 return
-            start += piece
+            start.append(piece)
         with contextlib.ExitStack() as drafts:
             stream = await asyncio.to_thread(self._open_draft, drafts)
-            async for piece in joined(start, pieces):
+            await asyncio.to_thread(self._write, stream, *start)
+            async for piece in pieces:
                 await asyncio.to_thread(self._write, stream, piece)
             await asyncio.to_thread(self._commit, {key: stream})
 
@@ -234,7 +234,7 @@ class BlobFolder:
             if keys:
                 # A process may have been killed after renaming a copy and before syncing this.
                 sync_folder(self._root / prefix)
-            self._forget_old_tombstones(prefix)
+            self._forget_old_tombstones(prefix, _marked(names, _DELETED))
             if _blocks_read() > blocks:
                 return suspects, time.monotonic() - began_s
             return suspects, time.thread_time() - cpu_s
@@ -419,8 +419,8 @@ class BlobFolder:
         sync_folder(tombstone.parent)
         self.drop(key)
 
-    def _forget_old_tombstones(self, prefix: str) -> None:
-        for tombstone in (self._root / prefix).glob(f"*{_DELETED}"):
+    def _forget_old_tombstones(self, prefix: str, deleted: Iterable[str]) -> None:
+        for tombstone in (self._root / prefix / f"{name}{_DELETED}" for name in deleted):
             if time.time() - tombstone.stat().st_mtime > TOMBSTONE_S:
                 with self._folders[prefix].changing():
                     tombstone.unlink(missing_ok=True)
@@ -454,13 +454,14 @@ class BlobFolder:
     async def _read(self, key: Key, first: int, suffix: str = "") -> AsyncGenerator[bytes, None]:
         try:
             with await asyncio.to_thread(self._path(key, suffix).open, "rb") as stream:
-                reader = SealedReader(key.blob_id, _pieces_of(stream, first))
-                manifest = await reader.manifest()
+                line = await asyncio.to_thread(stream.readline, MAX_MANIFEST_BYTES)
+                manifest = checked_manifest(key.blob_id, line)
                 if suffix and first >= len(manifest.chunks):
                     raise WrongBytesError("whoever asks only for its size must not think it sound")
-                yield first_line(manifest)
-                async for chunk in reader.chunks(manifest, first):
-                    yield chunk
+                yield line
+                stream.seek(min(first, len(manifest.chunks)) * CHUNK_BYTES, os.SEEK_CUR)
+                for number in range(first, len(manifest.chunks)):
+                    yield await asyncio.to_thread(_read_chunk, stream, manifest, number)
         except (WrongBytesError, OSError) as error:
             if isinstance(error, FileNotFoundError) and not self._path(key, suffix).is_symlink():
                 raise NoSuchBlobError("it has no copy") from None
@@ -470,10 +471,10 @@ class BlobFolder:
                 await self._put_aside(key, error)
             raise DamagedError("its copy is damaged") from error
 
-    def _write(self, stream: BinaryIO, piece: bytes) -> None:
+    def _write(self, stream: BinaryIO, *pieces: bytes) -> None:
         if self.free_bytes() < self._reserve_bytes * (1 - BLOBS_SHARE_OF_RESERVE):
             raise OSError(errno.ENOSPC, "its disk is nearly full")
-        stream.write(piece)
+        stream.writelines(pieces)
 
     def _open_draft(self, drafts: contextlib.ExitStack) -> BinaryIO:
         """Opens a temporary file for an upload.
@@ -554,8 +555,5 @@ def _create(path: Path) -> BinaryIO:
         return path.open("wb")
 
 
-async def _pieces_of(stream: BinaryIO, first: int) -> AsyncIterator[bytes]:
-    yield await asyncio.to_thread(stream.readline, MAX_MANIFEST_BYTES)
-    stream.seek(first * CHUNK_BYTES, os.SEEK_CUR)
-    while chunk := await asyncio.to_thread(stream.read, CHUNK_BYTES):
-        yield chunk
+def _read_chunk(stream: BinaryIO, manifest: Manifest, number: int) -> bytes:
+    return checked_chunk(manifest, number, stream.read(size_of_chunk(manifest, number)))

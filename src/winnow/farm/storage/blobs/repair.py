@@ -43,6 +43,9 @@ ON_THE_WAY_S = 2.0
 COMPARING_SHARE = 0.05
 # Each listing costs about this much besides, since the store also serves one to each of the others.
 LISTING_COSTS_S = 0.001
+# Each upload changes a listing, and has its three copies already. So while a store that is whole
+# gets more uploads a second than the first figure, it rests for longer by the second.
+BUSY_UPLOADS_PER_S, PUT_OFF_FOR_S = 3, 20.0
 # A pass fetches for this long, or for as long as it would have rested, and then compares anew.
 FETCH_FOR_S = 10.0
 # A damaged copy is as bad as a lost one until it is found, so a store reads all its copies over and
@@ -60,6 +63,7 @@ class Repairer:
     def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
         self._lacking: int | None = None
         self._on_the_way_until_s = 0.0
+        self.uploads = 0  # how many the server has begun so far
         self.unheard: tuple[str, ...] = ()
         self.zones: dict[str, str] = {}  # by which `lacking` was worked out
         # The blobs that have had fewer than three copies ever since this store started or found
@@ -105,6 +109,10 @@ class Repairer:
         return is_readable and not self._has_new_damage and self.scarce == set()
 
     @property
+    def _is_whole(self) -> bool:
+        return self._lacking == 0 and self.is_checked and not self.unheard
+
+    @property
     def _has_new_damage(self) -> bool:
         return self._damage_seen_to != self._folder.losses
 
@@ -134,13 +142,15 @@ class Repairer:
         The wait ends early if damage is found, or if a silent store returns, since that may have
         the only copies of some blobs.
         """
-        await asyncio.sleep(PASS_EVERY_S)
-        while time.monotonic() < until_s and not self._has_new_damage:
-            if self._zones() != self.zones:
+        while True:
+            before = self.uploads
+            await asyncio.sleep(PASS_EVERY_S)
+            is_busy = self.uploads - before > BUSY_UPLOADS_PER_S * PASS_EVERY_S
+            is_due = time.monotonic() >= until_s + PUT_OFF_FOR_S * (is_busy and self._is_whole)
+            if is_due or self._has_new_damage or self._zones() != self.zones:
                 return
             if self.unheard and (await self._ask_all()).keys() & self.unheard:
                 return
-            await asyncio.sleep(PASS_EVERY_S)
 
     async def repair_once(self) -> None:
         """Compares this store's blobs with the others', fetches those that it lacks, and tells
@@ -155,7 +165,7 @@ class Repairer:
         self._heard_s |= dict.fromkeys(stocks, time.monotonic())
         if zones != self.zones:
             self.zones, self._on_the_way_until_s = zones, 0.0
-        elif self._lacking == 0 and self.is_checked and not self.unheard:
+        elif self._is_whole:
             self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
         # These are set together, and only after every prefix has been compared. Otherwise the store
         # could report that it lacks nothing too early.

@@ -12,6 +12,7 @@ import asyncio
 import re
 from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -21,6 +22,8 @@ from winnow.trace.hashing import CHUNK_BYTES, Manifest, digest, open_source
 
 # Enough for a blob of 60 GB.
 MAX_MANIFEST_BYTES = 4 * 2**20
+# This much is hashed sooner than a thread could take it. A whole chunk would block for up to 3 ms.
+HASHED_AT_ONCE_BYTES = 2**17
 KEY_PATTERN = re.compile(r"([0-9a-f]{64})\.(0|[1-9][0-9]{0,17})")
 
 
@@ -80,17 +83,7 @@ class SealedReader:
         while (end := self._buffer.find(b"\n")) < 0:
             if len(self._buffer) > MAX_MANIFEST_BYTES or not await self._read_more():
                 raise WrongBytesError("it has no manifest")
-        line = self._take(end + 1)[:-1]
-        if digest(line) != self._blob_id:
-            raise WrongBytesError("its manifest has the wrong hash")
-        try:
-            manifest = Manifest.decode(line)
-        except msgspec.DecodeError as error:
-            raise WrongBytesError(f"its manifest makes no sense: {error}") from error
-        is_whole = manifest.size_bytes >= 0 and line == manifest.encode()
-        if not is_whole or len(manifest.chunks) != -(-manifest.size_bytes // CHUNK_BYTES):
-            raise WrongBytesError("its manifest makes no sense")
-        return manifest
+        return checked_manifest(self._blob_id, self._take(end + 1))
 
     async def chunks(self, manifest: Manifest, first: int = 0) -> AsyncIterator[bytes]:
         """Gives the blob's chunks, each checked against its hash in the manifest.
@@ -99,14 +92,12 @@ class SealedReader:
         in the stream.
         """
         for number in range(first, len(manifest.chunks)):
-            size_bytes = min(CHUNK_BYTES, manifest.size_bytes - number * CHUNK_BYTES)
+            size_bytes = size_of_chunk(manifest, number)
             while len(self._buffer) < size_bytes:
                 if not await self._read_more():
                     raise WrongBytesError(f"it ends in chunk {number}")
-            chunk = self._take(size_bytes)
-            if await _digest_of(chunk) != manifest.chunks[number]:
-                raise WrongBytesError(f"chunk {number} has the wrong hash")
-            yield chunk
+            check = partial(checked_chunk, manifest, number, self._take(size_bytes))
+            yield await asyncio.to_thread(check) if size_bytes > HASHED_AT_ONCE_BYTES else check()
 
     async def _read_more(self) -> bool:
         piece = await anext(self._pieces, None)
@@ -117,6 +108,34 @@ class SealedReader:
         taken = bytes(memoryview(self._buffer)[:size_bytes])
         del self._buffer[:size_bytes]
         return taken
+
+
+def checked_manifest(blob_id: str, line: bytes) -> Manifest:
+    """Decodes a sealed blob's first line. Raises WrongBytesError unless it is this blob's."""
+    if not line.endswith(b"\n"):
+        raise WrongBytesError("it has no manifest")
+    if digest(line[:-1]) != blob_id:
+        raise WrongBytesError("its manifest has the wrong hash")
+    try:
+        manifest = Manifest.decode(line)
+    except msgspec.DecodeError as error:
+        raise WrongBytesError(f"its manifest makes no sense: {error}") from error
+    is_whole = manifest.size_bytes >= 0 and line == first_line(manifest)
+    if not is_whole or len(manifest.chunks) != -(-manifest.size_bytes // CHUNK_BYTES):
+        raise WrongBytesError("its manifest makes no sense")
+    return manifest
+
+
+def size_of_chunk(manifest: Manifest, number: int) -> int:
+    return min(CHUNK_BYTES, manifest.size_bytes - number * CHUNK_BYTES)
+
+
+def checked_chunk(manifest: Manifest, number: int, chunk: bytes) -> bytes:
+    if len(chunk) < size_of_chunk(manifest, number):
+        raise WrongBytesError(f"it ends in chunk {number}")
+    if digest(chunk) != manifest.chunks[number]:
+        raise WrongBytesError(f"chunk {number} has the wrong hash")
+    return chunk
 
 
 async def checked(blob_id: str, pieces: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
@@ -149,9 +168,3 @@ def is_sound(blob_id: str, source: bytes | Path) -> bool:
             chunks = Manifest.decode(line).chunks
             return all(digest(stream.read(CHUNK_BYTES)) == chunk for chunk in chunks)
     return False
-
-
-async def _digest_of(chunk: bytes) -> str:
-    # Hashing a whole chunk would block the event loop for up to 3 ms, so that is done in a thread.
-    # A small chunk is hashed sooner than a thread could take it.
-    return await asyncio.to_thread(digest, chunk) if len(chunk) > 2**17 else digest(chunk)

@@ -198,6 +198,8 @@ class BlobServer:
 
     async def _save(self, request: web.Request) -> web.Response:
         key, machine = _key_in(request), self._machine_of(request)
+        if self.repairer is not None:
+            self.repairer.uploads += 1
         async with self._saves.taken_by(machine):
             pieces = checked(key.blob_id, self._while_admitted(request))
             if machine is None:
@@ -245,8 +247,11 @@ class BlobServer:
         reading = self._copies.read(request.match_info["blob"], int(first))
         slot = self._reads.taken_by(self._machine_of(request))
         async with slot, contextlib.aclosing(reading) as pieces:
-            start = await anext(pieces) + await anext(pieces, b"")
-            response = web.StreamResponse()
+            line = await anext(pieces)
+            start, response = line + await anext(pieces, b""), web.StreamResponse()
+            if int(first) + 1 >= len(Manifest.decode(line).chunks):
+                # A caller that has all the bytes hangs up, unless it knows the answer to be over.
+                response.content_length = len(start)
             try:
                 await response.prepare(request)
                 async with asyncio.timeout(SILENCE_S):
