@@ -9,7 +9,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -29,6 +29,7 @@ from winnow.farm.model.jobs import Job, Receipt
 from winnow.farm.model.pools import JoinRequest
 from winnow.farm.model.teams import Priority
 from winnow.farm.records.history import JobHistory
+from winnow.farm.spreading import Spreader
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
@@ -114,6 +115,7 @@ class Client:
         self.priority: Priority = "normal"  # of the jobs that this client starts, but for nights
         self._patience_s = patience_s
         self._chosen: str | None = None
+        self._spreader = Spreader(self.urls, partial(self._require_ready, to_write=True))
         transport = httpx.HTTPTransport(
             verify=_tls_context(self.urls, authority),
             trust_env=False,
@@ -374,19 +376,21 @@ class Client:
     def _try(self, call: _Call) -> bytes:
         was_chosen = self._chosen
         to_write = bool(call.body) and shapes.needs_room(call.path)
-        url = self._chosen = was_chosen or self._choose(to_write)
+        usual = self._chosen = was_chosen or self._choose(to_write)
         timeout_s = READ_TIMEOUT_S
         if call.method != "GET":
             size_bytes = call.body.stat().st_size if isinstance(call.body, Path) else len(call.body)
             timeout_s = WRITE_TIMEOUT_S + size_bytes / SLOWEST_SAVE_BYTES_PER_S
+        is_upload = call.path == "traces"
         try:
-            return self._exchange(url, call, timeout_s)
+            with self._spreader.upload(usual) if is_upload else nullcontext(usual) as url:
+                return self._exchange(url, call, timeout_s)
         except _TryAgainError:
             self._chosen = None
             raise
         except RefusedError as error:
             self._chosen = None
-            if was_chosen:  # only this coordinator may be cut off, so ask the others
+            if was_chosen or url != usual:  # only this one may be cut off, so ask the others
                 raise _TryAgainError(str(error)) from None
             raise
 
@@ -402,7 +406,7 @@ class Client:
             if is_over.wait(delay_s):
                 return
             try:
-                self._exchange(url, _Call("GET", "ready", {"to_write": to_write}), CHOOSE_WITHIN_S)
+                self._require_ready(url, to_write)
                 answers.put(url)
             except Exception as error:
                 answers.put(error)
@@ -417,6 +421,9 @@ class Client:
                 return found
             errors.append(found)
         raise _most_telling(errors)
+
+    def _require_ready(self, url: str, to_write: bool) -> None:
+        self._exchange(url, _Call("GET", "ready", {"to_write": to_write}), CHOOSE_WITHIN_S)
 
     def _exchange(self, coordinator: str, call: _Call, timeout_s: float) -> bytes:
         url = f"{coordinator}/v1/{call.path}"

@@ -3,7 +3,10 @@
 Checksums catch accidental damage. These checks catch a file that was built to do harm.
 """
 
+import hashlib
 import math
+
+from msgspec import msgpack
 
 from winnow.trace import events
 from winnow.trace.events import NO_CAUSE, Header, Message, Record, Summary
@@ -12,6 +15,7 @@ from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import LONGEST_JUMP_S
 from winnow.trace.targets.layout import machine_count
 from winnow.trace.targets.target_file import check_target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import check_topology
 
 MAX_RECORDS = 5_000_000
@@ -19,16 +23,28 @@ MAX_RECORDS = 5_000_000
 # many in memory.
 MAX_WORDS = 5_000_000
 _LATEST_S = 1e11
+# The hashes of topologies that have passed. To check one of 400 switches is most of the work of
+# reading a trace's cover, and a farm gets thousands of traces of the same few.
+_sound_topologies: set[bytes] = set()
+_MOST_REMEMBERED = 1000
 
 
 def check_cover(header: Header, summary: Summary) -> None:
     check_target(header.target)
-    check_topology(header.topology)
+    _check_topology_once(header.topology)
     times = (header.started_unix_s, summary.seconds, summary.startup_s, summary.quiet_s)
     if not all(0 <= seconds < _LATEST_S for seconds in times):
         raise FlawError((), "a time in it is out of range")
     if summary.violation and not summary.violation.witnesses:
         raise FlawError((), "its violation has no witness")
+
+
+def _check_topology_once(topology: Topology) -> None:
+    if (digest := hashlib.sha256(msgpack.encode(topology)).digest()) not in _sound_topologies:
+        check_topology(topology)
+        if len(_sound_topologies) >= _MOST_REMEMBERED:
+            _sound_topologies.clear()
+        _sound_topologies.add(digest)
 
 
 class RecordChecker:
