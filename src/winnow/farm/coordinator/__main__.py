@@ -13,13 +13,14 @@ from functools import partial
 from pathlib import Path
 
 import uvicorn
+from fastapi import FastAPI
 
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.coordinator.processes import FurtherProcesses, own_sessions
 from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import GuardedProtocol
 from winnow.farm.frontend.webhook import keep_announcing
-from winnow.farm.messages import new_session
 from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
@@ -68,16 +69,17 @@ class _Server(uvicorn.Server):
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
-    listener = _listen(config, config_path, name)
+    session, head = own_sessions(name)
+    listener = _listen(config, config_path, name) if session == head else None
     async with connect(config.access, folder) as storage:
         coordinator = Coordinator(
-            new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
+            session, storage, config.campaign_share, Limits(), config.trust_one_machine
         )
+        coordinator.family.head = head
         coordinator.configured_names = tuple(each.name for each in config.coordinators)
         coordinator.catalog.load_checkpoint = partial(load_checkpoint, storage)
         coordinator.plan_in_threads()
         sys.setswitchinterval(SWITCH_THREADS_EVERY_S)
-        pem = _write_identity(config.identity, folder) if config.identity else None
         app = make_app(
             coordinator,
             config.tokens,
@@ -87,35 +89,31 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             config.access,
             config.serves_only_its_owner,
         )
-        settings = partial(
-            uvicorn.Config,
-            app,
-            http=GuardedProtocol,
-            lifespan="off",
-            ws="none",
-            log_config=None,
-            access_log=False,
-            server_header=False,
-            timeout_keep_alive=30,
-        )
+        context = app.state.context
+        further = FurtherProcesses(coordinator, config_path, name, folder)
         for_children, unix_socket = socket.socket(socket.AF_UNIX), f"winnow-{uuid.uuid4().hex}"
         for_children.bind(f"\0{unix_socket}")
-        logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
         gc.freeze()
         gc.set_threshold(COLLECT_EVERY)
         duties = [
             coordinator.serve(),
-            storage.keep_trying_the_blobs(),
-            app.state.context.keep_watch(),
-            coordinator.roster.keep(storage.bus, app.state.context.tokens),
-            _Server(settings(ssl_certfile=pem)).serve([listener]),
-            _Server(settings()).serve([for_children]),
-            Checkers(coordinator, app.state.context.tokens, unix_socket).keep(),
-            _start_afresh_if_replaced(storage.ledger),
+            context.keep_watch(),
+            coordinator.roster.keep(storage.bus, context.tokens),
+            _start_afresh_if_replaced(storage.ledger, further),
+            _Server(_settings_for(app)).serve([for_children]),
+            Checkers(coordinator, context.tokens, unix_socket).keep(),
             _stop_if_outdated(storage.ledger),
             _keep_archiving(coordinator),
-            _keep_dating_certificates(config, name, app.state.context.certificate_expiries),
         ]
+        if listener is not None:
+            pem = _write_identity(config.identity, folder) if config.identity else None
+            logger.info("coordinator %s listens at %s", session, listener.getsockname())
+            duties += [
+                _Server(_settings_for(app, pem)).serve([listener]),
+                storage.keep_trying_the_blobs(),
+                further.keep_enough(config),
+                _keep_dating_certificates(config, name, context.certificate_expiries),
+            ]
         if config.webhook is not None:
             duties.append(keep_announcing(coordinator, config.webhook, config.url_of(name)))
         if config.retention_days is not None:
@@ -123,13 +121,28 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         await keep_running(*duties)
 
 
-async def _start_afresh_if_replaced(ledger: ReplicatedLedger) -> None:
+def _settings_for(app: FastAPI, pem: Path | None = None) -> uvicorn.Config:
+    return uvicorn.Config(
+        app,
+        http=GuardedProtocol,
+        lifespan="off",
+        ws="none",
+        log_config=None,
+        access_log=False,
+        server_header=False,
+        timeout_keep_alive=30,
+        ssl_certfile=pem,
+    )
+
+
+async def _start_afresh_if_replaced(ledger: ReplicatedLedger, further: FurtherProcesses) -> None:
     """Restarts this coordinator once an operator has restored the farm's records from a backup.
 
     All that it holds in memory came from the old records, and may no longer be true.
     """
     await ledger.is_replaced.wait()
     logger.warning("the ledger was replaced by an operator, so this coordinator starts again")
+    further.stand_down()
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
@@ -181,7 +194,7 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
     checkpointer = Checkpointer(coordinator.storage)
     while True:
         await asyncio.sleep(ARCHIVE_EVERY_S)
-        if coordinator.present()[:1] == [coordinator.session]:
+        if coordinator.homes()[:1] == [coordinator.session]:
             try:
                 await archive_ended_jobs(coordinator.storage)
                 await coordinator.nights.archive_spot_checks()
@@ -205,7 +218,7 @@ async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> Non
             older_than_unix_s = coordinator.storage.ledger.unix_s() - retention_s
             if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s, is_kept):
                 logger.info("deleted %d traces that were past the retention", deleted)
-            is_first = coordinator.present()[:1] == [coordinator.session]
+            is_first = coordinator.homes()[:1] == [coordinator.session]
             if is_first and (deleted := await coordinator.packs.sweep(older_than_unix_s)):
                 logger.info("deleted %d packs that were past the retention", deleted)
         except StoreError as error:

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from winnow.farm import messages
 from winnow.farm.bugs.service import Triage
+from winnow.farm.coordinator.family import Family, ProcessCounts
 from winnow.farm.coordinator.finding_queue import FindingQueue
 from winnow.farm.coordinator.tenure import Tenure
 from winnow.farm.dispatch.dispatcher import Dispatcher
@@ -30,6 +31,7 @@ from winnow.farm.dispatch.worker_time import WorkerTime
 from winnow.farm.intake.desk import Frontend
 from winnow.farm.intake.pack_intake import PackIntake
 from winnow.farm.intake.packs import Packs
+from winnow.farm.job_runs.base import REPLAY_COUNTS
 from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
 from winnow.farm.model.jobs import Job, Lane, Receipt
 from winnow.farm.nights.duties import NightDuties
@@ -109,6 +111,7 @@ class Coordinator:
         self.census.trusts_one_machine = trusts_one_machine
         self.census.revoked = self.roster.revoked
         self.peers = Peers(session)
+        self.family = Family(session)
         self.nights = Nights(storage, self.catalog, self.triage)
         self.nights.revoked = self.roster.revoked
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
@@ -143,12 +146,19 @@ class Coordinator:
     @property
     def _tick_s(self) -> float:
         jobs = len(self.dispatcher.scheduler.claims)
-        for_peers_s = len(self.present()) * TICK_S_FOR_EACH_COORDINATOR
+        for_peers_s = len(self.homes()) * TICK_S_FOR_EACH_COORDINATOR
         return min(max(TICK_S, jobs * TICK_S_FOR_EACH_JOB, for_peers_s), LONGEST_TICK_S)
 
     def present(self) -> list[str]:
         """The coordinators that have been heard lately."""
         return self.peers.present(_now_s())
+
+    def homes(self) -> list[str]:
+        """Those of them that take new jobs."""
+        return self.family.homes(self.present())
+
+    def counts(self) -> ProcessCounts:
+        return ProcessCounts(dict(REPLAY_COUNTS), dict(self.worker_time.seconds.items()))
 
     def looks_after(self, night_id: str) -> bool:
         is_informed = self.is_current and self.peers.has_settled(_now_s())
@@ -218,11 +228,13 @@ class Coordinator:
             scheduler = self.dispatcher.scheduler
             self.worker_time.look(sum(each.waiting for each in scheduler.claims), scheduler.idle)
             bulletin = self._with_standing(self.dispatcher.tick(now_s), now_s)
+            self.dispatcher.heirs = self.family.heirs(self.present(), now_s)
             has_resigned = bulletin.standing == "resigned"
             if self.is_current and not has_resigned and now_s - rolled_s >= ROLL_EVERY_S:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
-                self._publish(messages.ROLL, self.session.encode())
+                if not self.dispatcher.heirs:
+                    self._publish(messages.ROLL, self.session.encode())
             self._announce(bulletin)
             self._act()
             await asyncio.sleep(self._tick_s)
@@ -230,7 +242,7 @@ class Coordinator:
     def _announce(self, bulletin: Bulletin) -> None:
         if bulletin.standing == "resigned" or self.is_current:
             bulletin = replace(
-                bulletin,
+                self.family.describe(bulletin, self.counts()),
                 newest_write=self.catalog.newest_write,
                 nights_given_up=self._night_duties.homes.given_up(),
             )
@@ -279,13 +291,15 @@ class Coordinator:
         now_s, held = _now_s(), self.catalog.held
         if not self.peers.has_settled(now_s):
             return
-        present = self.peers.present(now_s)
+        homes, owners = self.homes(), {job.owner for job in held.values() if job.owner is not None}
+        if self.session not in {*homes, *owners}:
+            self._due_since_s.clear()
+            return
         # A look goes through every job that is held, so with many it waits for something to change.
-        facts = self.catalog.read_up_to, present, len(self._tenures)
+        facts = self.catalog.read_up_to, homes, len(self._tenures)
         if facts == self._looked_at and now_s - self._looked_s < len(held) * LOOK_S_FOR_EACH_JOB:
             return
         self._looked_at, self._looked_s = facts, now_s
-        owners = {job.owner for job in held.values() if job.owner is not None}
         gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
         orphans = {job.job: job.lane for job in held.values() if job.owner in gone}
         workers, now_unix_s = self.dispatcher.scheduler.workers, self.storage.ledger.unix_s()
@@ -297,14 +311,14 @@ class Coordinator:
         self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in admitted}
         # A job's home may see the queues otherwise, and be waiting for us to take another job.
         overdue = [each for each, due_s in self._due_since_s.items() if now_s - due_s > TAKE_OVER_S]
-        for job_id, lane in (orphans | admitted).items():
-            if job_id in overdue[:1] or home_of(job_id, present) == self.session:
+        for job_id, lane in (orphans | admitted).items() if self.session in homes else ():
+            if job_id in overdue[:1] or home_of(job_id, homes) == self.session:
                 ours[job_id] = lane
         for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
             self._start_tenure(job_id, ours[job_id])
         self._set_long_searches_aside(admitted)
         checked = (job for job in left_out if not job.guessed_by)
-        to_end = (job for job in checked if home_of(job.job, present) == self.session)
+        to_end = (job for job in checked if home_of(job.job, homes) == self.session)
         for job in islice(to_end, MAX_CLAIMS_AT_ONCE):
             if job.job not in self._ending and job.job not in self._tenures:
                 self._ending.add(job.job)
@@ -373,6 +387,7 @@ class Coordinator:
             self._other_read_s = _now_s()
         if bulletin.session != self.session:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
+            self.family.hear(bulletin)
             self._night_duties.homes.hear(bulletin.session, bulletin.nights_given_up)
             if bulletin.has_seen_a_loss:
                 self.dispatcher.urgency.note_loss(_now_s(), is_hearsay=True)

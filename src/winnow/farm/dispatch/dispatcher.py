@@ -55,6 +55,7 @@ from winnow.farm.messages import (
 )
 from winnow.farm.model.jobs import CAMPAIGNS, SAMPLES, Job
 from winnow.farm.model.teams import within
+from winnow.farm.scheduling.admission import home_of
 from winnow.farm.scheduling.backlog import night_of
 from winnow.farm.scheduling.claims import Bulletin, Claim, HeadCount
 from winnow.farm.scheduling.leases import MachineLease, MachineMarket
@@ -95,6 +96,8 @@ class Dispatcher:
         self.orders: list[tuple[str, Order]] = []
         self.changed: set[str] = set()
         self.workers: dict[str, KnownWorker] = {}
+        # If it has any, this coordinator takes no new jobs, and sends them its idle workers.
+        self.heirs: list[str] = []
         self._session = session
         self._held_jobs: dict[str, HeldJob] = {}
         self._agents: dict[str, tuple[int, float]] = {}  # how many workers each has, and as of when
@@ -222,10 +225,17 @@ class Dispatcher:
         if not is_free:
             self._placer.withdraw(worker)
         elif not (worker.assignment or worker.helps):
-            self._placer.place(worker, now_s)
+            self._place(worker, now_s)
         if call.worker in self.workers:
             self._answer(worker)
         self.place_idle(now_s)
+
+    def _place(self, worker: KnownWorker, now_s: float) -> None:
+        if not self._placer.place(worker, now_s) and self.heirs:
+            is_awaited = worker.is_passed_over or self._placer.is_in_a_crew(worker)
+            if not (is_awaited or worker.call.referrals):
+                self._placer.withdraw(worker)
+                self._refer(worker, home_of(worker.place.machine, self.heirs))
 
     def tick(self, now_s: float) -> Bulletin:
         """Does the periodic work: gives up on silent workers, works out how many workers each job

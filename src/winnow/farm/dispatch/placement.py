@@ -48,6 +48,9 @@ class Placer:
     def note_idle(self, worker: KnownWorker) -> None:
         self.idle.setdefault(worker.place.machine, {})[worker] = None
 
+    def is_in_a_crew(self, worker: KnownWorker) -> bool:
+        return self._crews.holds(worker)
+
     def withdraw(self, worker: KnownWorker) -> None:
         """Notes that a worker is no longer free."""
         self._crews.leave(worker)

@@ -79,12 +79,12 @@ def _due(coordinator: Coordinator) -> list[tuple[str, News]]:
     """The announcements yet to be sent, for the bugs that this coordinator is responsible for."""
     if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
         return []
-    present = coordinator.present()
+    homes = coordinator.homes()
     return [
         (triage.team, news)
         for triage in coordinator.triage.of_all()
         for news in triage.sorter.news()
-        if home_of(news.bug, present) == coordinator.session
+        if home_of(news.bug, homes) == coordinator.session
     ]
 
 
@@ -112,7 +112,7 @@ async def _announce_nights(
         verdict = job.verdict
         if not (verdict and job.night) or verdict.name == job.night.announced:
             continue
-        is_ours = home_of(job.job, coordinator.present()) == coordinator.session
+        is_ours = home_of(job.job, coordinator.homes()) == coordinator.session
         if not is_ours or (job.ended_unix_s or 0) < since_unix_s:
             continue
         posted = job.night.posted

@@ -63,7 +63,7 @@ class NightDuties:
             await self._farm.spawn(self._confirmations.settle())
 
     def is_home_of(self, night_id: str) -> bool:
-        present = self.homes.candidates(night_id, self._farm.present())
+        present = self.homes.candidates(night_id, self._farm.homes())
         return bool(present) and home_of(night_id, present) == self._farm.session
 
     async def _tend_if_ours(self, night_id: str, due: dict[str, bool]) -> None:

@@ -101,10 +101,11 @@ class NightLease:
         farm, night = self._farm, job.night
         assert night is not None
         is_fuzzing = job.state == "running" and night.is_fuzzing(farm.storage.ledger.unix_s())
+        is_fuzzing &= not farm.dispatcher.heirs
         if self._run and self._run.is_over:
             self.give_up_workers()
         # If it asked for all workers, the coordinator that asked first would have to serve all.
-        workers = farm.dispatcher.scheduler.workers / max(len(farm.present()), 1)
+        workers = farm.dispatcher.scheduler.workers / max(len(farm.homes()), 1)
         slots_before, self._slots = self._slots, (math.ceil(_SLACK * workers) + 1) * is_fuzzing
         if self._run is None and (is_fuzzing or self._runs_without_a_shift(night)):
             await self._report(is_closed=False)
@@ -127,7 +128,7 @@ class NightLease:
 
     def _runs_without_a_shift(self, night: Night) -> tuple[LostRun, ...]:
         """The owed runs that we have given up, and at the night's home those of lost leases."""
-        farm, present = self._farm, self._farm.present()
+        farm, present = self._farm, self._farm.homes()
         is_home = present and home_of(self._night_id, present) == farm.session
         others = (it for session, it in night.leases.items() if session != farm.session)
         debts = [

@@ -119,6 +119,11 @@ class Roster:
             states |= {(name, agent.machine): replace(state, name=name) for name in agent.workers}
         return [states[key] for key in sorted(states)]
 
+    def expected(self) -> int:
+        """How many workers are present, or have not had the time to be heard yet."""
+        states = ((agent, self._state_of(agent).state) for agent in self._agents())
+        return _count_workers(agent for agent, state in states if state in ("present", "unknown"))
+
     def _agents(self) -> list[Presence]:
         """Those that were heard most lately come last."""
         unheard = (agent for key, agent in self._saved.items() if key not in self._heard)

@@ -163,7 +163,10 @@ class Bulletin(Struct, frozen=True):
     standing: Literal["reading", "waiting", "resigned"] = "reading"
     has_seen_a_loss: bool = False  # of any machine, within the last second
     newest_write: int = 0  # the ledger's version after its coordinator last changed a job
-    nights_given_up: list[str] = []  # that its coordinator cannot keep going (night_homes.py)
+    nights_given_up: list[str] = []  # that its coordinator cannot keep going (nights/homes.py)
+    # These two are of a coordinator's further processes (coordinator/family.py).
+    head: str = ""
+    counts: bytes = b""
 
 
 class Pick(Struct, frozen=True):

@@ -21,7 +21,6 @@ from winnow.farm.frontend.api.reading import view_of
 from winnow.farm.frontend.api.routing import JsonRouter
 from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.intake.shapes import ApiError
-from winnow.farm.job_runs.base import REPLAY_COUNTS
 from winnow.farm.model.jobs import State
 
 router = JsonRouter()
@@ -92,9 +91,10 @@ def _measure(own: TeamView, add: partial[None]) -> None:
     meaning = "1 if the worker has been heard lately, and 0 if it is missing."
     add("worker_present", meaning, present, "worker", "host", "version", "machine")
     meaning = "The time of the workers that call this coordinator, and whether tasks were waiting."
-    add("worker_seconds_total", meaning, coordinator.worker_time.seconds, "activity", "tasks")
+    counts = coordinator.family.added_up(coordinator.counts())
+    add("worker_seconds_total", meaning, counts.worker_s, "activity", "tasks")
 
-    replays = REPLAY_COUNTS
+    replays = Counter(counts.replays)
     add("replays_total", "Replays that this coordinator saw end.", replays, "purpose", "outcome")
     hits, misses = replays["certificate", "reproduced"], replays["certificate", "missed"]
     meaning = "Of the conclusive replays for certificates since this coordinator started."

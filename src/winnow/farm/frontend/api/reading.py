@@ -185,7 +185,7 @@ def view_of(coordinator: Coordinator) -> shapes.FarmView:
         shapes.Share(
             job=claim.key,
             group=claim.group,
-            coordinator=claim.session,
+            coordinator=coordinator.family.head_of(claim.session),
             share=round(claim.share, 2),
             running=claim.running,
             speculating=claim.spare_running,
@@ -197,7 +197,7 @@ def view_of(coordinator: Coordinator) -> shapes.FarmView:
         if claim.demand or claim.spare_running
     ]
     idle = scheduler.idle + scheduler.passed_over + scheduler.resting
-    present = sorted({coordinator.session, *coordinator.present()})
+    present = sorted({coordinator.session, *map(coordinator.family.head_of, coordinator.present())})
     return shapes.FarmView(
         coordinator=coordinator.session,
         coordinators=present,

@@ -28,6 +28,7 @@ ASK_THE_SERVING_EVERY_S = 0.5
 ASK_OTHERS_EVERY_S = 0.75  # those that do not vote, of which a large farm has many
 # After this long without an answer, a store counts as unreachable.
 FRESH_S = 2.0
+FLOOR_FILES = "ledger-floor"  # each name goes on with a farm's id
 # No version of the ledger reaches this. A coordinator that finds writes missing raises its floor to
 # it, and so refuses all work until an operator starts a new epoch.
 _OUT_OF_REACH = 2**62
@@ -53,7 +54,7 @@ class StoreMonitor:
         self._caller = caller
         self._heard: dict[str, tuple[float, Report]] = {}
         self._asked_at_s: dict[str, float] = {}  # when each store last answered, or failed to
-        self._path = folder / f"ledger-floor-{caller.access.farm_id}"
+        self._path = folder / f"{FLOOR_FILES}-{caller.access.farm_id}"
         self._floor = (0, 0)  # a decree and a version
         self.landmark: Landmark | None = None
         with contextlib.suppress(OSError, ValueError):
