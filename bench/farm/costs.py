@@ -9,7 +9,6 @@ after the last acknowledgement, since the stores then still compare and read bac
 import argparse
 import os
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from bench.disguise import disguised
@@ -36,7 +35,7 @@ def _idle_cores(rig: Rig, seconds: float) -> dict[str, float]:
 def _upload(rig: Rig, idle: dict[str, float], options: argparse.Namespace) -> None:
     planted, padding = Planted(Bug(1, (frozenset([0]),)), 1.0), os.urandom(options.bytes)
     trace = standin_trace(planted, "look", "run", padding, topology=TOPOLOGY)
-    pause_s = len(trace) / (options.rate * 1e9 / 60)
+    pause_s: float = len(trace) / (options.rate * 1e9 / 60)
     count = round(options.seconds / pause_s)
     before_s, began_s, own_s = rig.cpu_by_role_s(), time.monotonic(), time.process_time()
 
@@ -49,7 +48,7 @@ def _upload(rig: Rig, idle: dict[str, float], options: argparse.Namespace) -> No
     with ThreadPoolExecutor(32) as pool:
         waits_s = list(pool.map(send, range(count)))
     time.sleep(AFTERMATH_S)
-    spent_s = rig.cpu_by_role_s() - before_s + Counter(client=time.process_time() - own_s)
+    spent_s = {**(rig.cpu_by_role_s() - before_s), "client": time.process_time() - own_s}
     took_s, size_gb = time.monotonic() - began_s, count * len(trace) / 1e9
     costs = {role: (it - idle.get(role, 0) * took_s) / size_gb for role, it in spent_s.items()}
     print(f"CPU-seconds for a GB: {_listed(costs)}")

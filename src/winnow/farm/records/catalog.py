@@ -8,6 +8,7 @@ coordinator. Every change of a job is a compare-and-set on that job's log in the
 
 import asyncio
 import logging
+import math
 import sqlite3
 import uuid
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -22,6 +23,7 @@ from winnow.farm.model.jobs import NIGHTS, Job, finding_id_for
 from winnow.farm.records.changes import note_a_write
 from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
+from winnow.farm.records.run_tally import likeness_of
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import (
     EMPTY,
@@ -37,14 +39,13 @@ logger = logging.getLogger(__name__)
 
 SETTLE_TRIES = 3
 PAGE = 2000
-# No campaign is expected to end later than this after its submission, so a search for recent ones
-# need not go further back.
-LONGEST_RUN_S = 2 * 86_400
 # How the last entry of a job's log begins if its record lies in a blob (job_archives.py).
 ARCHIVED = b"archived in "
 
 # `first` and `last` are the ledger's versions at which the job was created and last changed.
 # `holdings` has each file that a record of a team's job has ever named.
+# `runs` has each campaign, with its end and the count of its findings, so that those can be tallied
+# without their records.
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
@@ -52,10 +53,13 @@ CREATE TABLE jobs (
     record BLOB
 );
 CREATE TABLE holdings (digest TEXT, team TEXT, PRIMARY KEY (digest, team)) WITHOUT ROWID;
+CREATE TABLE runs (
+    job TEXT PRIMARY KEY, first INTEGER, team TEXT, likeness TEXT, until REAL, found INTEGER
+) WITHOUT ROWID;
+CREATE INDEX alike_runs ON runs (team, likeness, found, until, first);
 CREATE INDEX by_age ON jobs (first);
 CREATE INDEX by_state ON jobs (state, first, team);
 CREATE INDEX by_group ON jobs (job_group, first);
-CREATE INDEX campaigns_by_age ON jobs (first) WHERE kind = 'campaign';
 CREATE INDEX by_trace ON jobs (trace);
 CREATE INDEX by_submitter ON jobs (submitted_by);
 CREATE INDEX by_night ON jobs (part_of, last);
@@ -64,6 +68,11 @@ _UPSERT = """
 INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
 SET last = excluded.last, state = excluded.state, trace = excluded.trace, record = excluded.record
 WHERE excluded.last > last
+"""
+_FOUND = "(SELECT count(*) FROM jobs WHERE submitted_by = 'campaign ' || ?1)"
+_UPSERT_RUN = f"""
+INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, {_FOUND}) ON CONFLICT (job) DO UPDATE
+SET likeness = excluded.likeness, until = excluded.until
 """
 
 _OF_TEAM = "team = coalesce(?, team)"  # None stands for every team
@@ -215,20 +224,15 @@ class Catalog:
         """Every job whose columns have these values, newest first."""
         return (_decoder.decode(record) for _, record in self.records(filters, None, -1))
 
-    def runs_since(self, since_unix_s: float) -> Iterator[Job]:
-        """The fuzzing jobs that are still open, or ended at or after `since_unix_s`, the newest
-        first.
+    def campaigns_since(self, since_unix_s: float, team: str) -> list[tuple[Job, int]]:
+        """The campaigns that are still open, or ended at or after that time, the newest first.
+
+        Of those that a tally counts alike, it gives only the newest, with their number.
         """
-        for night in self.nights():
-            if night.is_open or (night.ended_unix_s or 0) >= since_unix_s:
-                yield night
-        query = "SELECT record FROM jobs WHERE kind = 'campaign' ORDER BY first DESC"
-        for (record,) in self._database.execute(query):
-            run = _decoder.decode(record)
-            if run.is_open or (run.ended_unix_s or run.submitted_unix_s) >= since_unix_s:
-                yield run
-            elif run.submitted_unix_s < since_unix_s - LONGEST_RUN_S:
-                return
+        query = """SELECT job, max(first) AS newest, count(*) FROM runs
+            WHERE team = ? AND until >= ? GROUP BY likeness, found ORDER BY newest DESC"""
+        rows = self._database.execute(query, [team, since_unix_s]).fetchall()
+        return [(job, count) for job_id, _, count in rows if (job := self.get(job_id))]
 
     def parts_of(self, night: str, after: int = EMPTY) -> list[tuple[Job, int]]:
         """The jobs within an overnight fuzzing job that have changed since the log's version
@@ -371,6 +375,9 @@ class Catalog:
     def _forget(self, job_id: str) -> None:
         job = self.get(job_id)
         self._database.execute("DELETE FROM jobs WHERE job = ?", [job_id])
+        self._database.execute("DELETE FROM runs WHERE job = ?", [job_id])
+        if job:
+            self._count_anew_for_the_finder_of(job)
         self.held.pop(job_id, None)
         if job and (job.is_open or job.owner):  # we were away for so long that we missed its end
             _tell(self.on_read, replace(job, state="cancelled", owner=None))
@@ -403,8 +410,17 @@ class Catalog:
         self._database.executemany("INSERT OR IGNORE INTO holdings VALUES (?, ?)", holdings)
         if not self._database.execute(_UPSERT, row).rowcount:
             return
+        if job.kind == "campaign":
+            until = math.inf if job.is_open else job.ended_unix_s or job.submitted_unix_s
+            likeness = likeness_of(job, has_counts=b'"clean_runs":' in record)
+            self._database.execute(_UPSERT_RUN, [*row[:2], job.team, likeness, until])
+        self._count_anew_for_the_finder_of(job)
         before = self.held.pop(job.job, None)
         if job.owner is not None:
             self.held[job.job] = job
             if before is None or before.tenure != job.tenure:
                 self.on_claim(job.owner)
+
+    def _count_anew_for_the_finder_of(self, job: Job) -> None:
+        if (finder := job.submitted_by.removeprefix("campaign ")) != job.submitted_by:
+            self._database.execute(f"UPDATE runs SET found = {_FOUND} WHERE job = ?1", [finder])

@@ -4,10 +4,12 @@ The list of bugs shows these counts, since finding no bug means nothing if no ru
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from hashlib import blake2b
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.farm.messages import complaint_in
 from winnow.farm.model.jobs import NIGHT_IS_OVER, Job
@@ -54,24 +56,47 @@ def tally_since(catalog: "Catalog", since_unix_s: float, team: str = DEFAULT_TEA
     """Counts the clean, failing and unjudged runs of fuzzing jobs that ended after that time or go
     on.
     """
-    return tally_runs(catalog, (it for it in catalog.runs_since(since_unix_s) if it.team == team))
+    nights = (it for it in catalog.nights() if it.team == team)
+    recent = [it for it in nights if it.is_open or (it.ended_unix_s or 0) >= since_unix_s]
+    campaigns = catalog.campaigns_since(since_unix_s, team)
+    times = {run.job: count for run, count in campaigns}
+    return tally_runs(catalog, [*recent, *(run for run, _ in campaigns)], times)
 
 
-def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
+def likeness_of(run: Job, has_counts: bool) -> str:
+    """The same for two campaigns only if `tally_runs` counts them alike, their findings apart.
+
+    A record of an earlier release has no counts of its runs, and may need a closer look.
+    """
+    ending = run.state, bool(run.invariant), run.verdict and run.verdict.name
+    cause = run.target, _last_line_of(run), run.reason == NIGHT_IS_OVER
+    shift = run.part_of and (run.part_of, run.clean_runs, run.unjudged_runs, has_counts or run.job)
+    return blake2b(repr((ending, cause, shift)).encode(), digest_size=12).hexdigest()
+
+
+def _last_line_of(run: Job) -> str:
+    """Reasons are compared by this, which is usually the controller's error."""
+    return run.reason.strip().rpartition("\n")[2]
+
+
+def tally_runs(
+    catalog: "Catalog", campaigns: Iterable[Job], times: Mapping[str, int] | None = None
+) -> RunTally:
     """Counts the clean, failing, unfinished and unjudged runs of these fuzzing jobs.
 
     Failing runs are counted by the traces that were saved, and clean runs by what workers reported.
     A crash can lose a worker's report after its trace was saved, and the job is then run again. So
-    a job's own record does not tell whether it has ever failed.
+    a job's own record does not tell whether it has ever failed. `times` says for how many campaigns
+    one stands.
     """
     # A campaign makes one run, unless an earlier release made it a shift of a night.
     timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
     counts: Counter[str] = Counter()
-    alike: dict[tuple[str, str], list[Job]] = {}
+    alike: dict[tuple[str, str], Setback] = {}
     uncounted: dict[str, list[Job]] = {}  # by night, the shifts that an earlier release ended
     setbacks: list[Setback] = []
     for run in campaigns:
-        failures = catalog.count_found_by(run.job)
+        failures, many = catalog.count_found_by(run.job), (times or {}).get(run.job, 1)
         if run.night:
             counts.update(failing=failures + run.night.packed)
             for account in run.night.leases.values():
@@ -84,26 +109,25 @@ def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
             setbacks += _setbacks_of(run)
             continue
         if run.part_of in timed:
-            counts.update(clean=run.clean_runs, failing=failures, unjudged=run.unjudged_runs)
+            counts.update(clean=many * run.clean_runs, unjudged=many * run.unjudged_runs)
+            counts["failing"] += many * failures
             if run.state == "done" and catalog.lacks_field(run.job, "clean_runs"):
                 uncounted.setdefault(run.part_of, []).append(run)
         elif failures or run.state == "done":
-            counts["failing" if failures or run.invariant else "clean"] += 1
+            counts["failing" if failures or run.invariant else "clean"] += many
             continue
         if run.verdict and run.verdict.name == "failed" and run.part_of not in timed:
-            counts["faulty"] += 1
+            counts["faulty"] += many
         elif run.is_open:
-            counts["open"] += 1
+            counts["open"] += many
         elif run.state != "done" and run.reason != NIGHT_IS_OVER:
-            counts["unjudged"] += run.part_of not in timed or not run.unjudged_runs
-            # Reasons are compared by their last line, which is usually the controller's error.
-            last_line = run.reason.strip().rpartition("\n")[2]
-            alike.setdefault((run.target, last_line), []).append(run)
+            counts["unjudged"] += many * (run.part_of not in timed or not run.unjudged_runs)
+            cause = run.target, _last_line_of(run)
+            first = alike.get(cause, Setback(0, run.target, run.reason or run.state, run.job))
+            alike[cause] = replace(first, runs=first.runs + many)
     for night, shifts in uncounted.items():
         counts["clean"] += _least_clean_runs(catalog, night, shifts)
-    for first, *others_alike in alike.values():
-        reason = first.reason or first.state
-        setbacks.append(Setback(1 + len(others_alike), first.target, reason, first.job))
+    setbacks += alike.values()
     commonest = tuple(sorted(setbacks, key=lambda each: -each.runs)[:MOST_REASONS])
     return RunTally(
         counts["clean"],
