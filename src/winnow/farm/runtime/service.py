@@ -39,12 +39,8 @@ def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
     # It would log the webhook's URL at each post, and that may be a secret.
     logging.getLogger("httpx").setLevel(logging.WARNING)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    run_until_signalled(serve(config, name, folder))
-
-
-def run_until_signalled(node: Coroutine[Any, Any, None]) -> None:
     with asyncio.Runner(loop_factory=_Loop) as runner:
-        runner.run(until_signalled(node))
+        runner.run(until_signalled(serve(config, name, folder)))
 
 
 async def until_signalled(node: Coroutine[Any, Any, None]) -> None:

@@ -80,6 +80,20 @@ async def test_work_goes_on_without_two_stores(six: BlobRig, fault: int) -> None
         assert await unwarned.get(blob_id(LARGE)) == LARGE
 
 
+async def test_a_store_that_is_gone_stays_distrusted_with_no_transfer_to_find_that_out(
+    rig: BlobRig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(client, "DISTRUST_S", 0.1)  # which sets only how often it tries
+    rig.signal(signal.SIGKILL, ORDER[0])
+    async with rig.client(worker=True) as blobs:
+        (gone,) = (store for store in blobs._stores if store.name == ORDER[0])
+        gone.distrust()
+        until_s = gone._distrusted_until_s
+        trying = asyncio.create_task(blobs.keep_trying_the_distrusted())
+        await until(lambda: gone._distrusted_until_s > until_s, 30)
+        trying.cancel()
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="four of five voters must answer")
 async def test_three_of_five_stores_are_enough_for_a_worker(rig: BlobRig) -> None:
     rig.kill(*STORES[:2])

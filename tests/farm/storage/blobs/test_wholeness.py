@@ -356,3 +356,29 @@ async def test_a_copy_can_be_deleted_on_a_disk_that_is_out_of_inodes(
     monkeypatch.setattr("winnow.farm.storage.blobs.folder._create", create)
     await own.folder.delete(KEY)
     assert await own.listing(KEY.blob_id[0]) == Listing(tombstones=frozenset({str(KEY)}))
+
+
+async def test_a_busy_store_puts_its_comparisons_off_until_it_loses_a_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(repair, "PASS_EVERY_S", 0.05)
+    monkeypatch.setattr(repair, "PUT_OFF_FOR_S", 3600.0)
+    monkeypatch.setattr(repair, "BUSY_UPLOADS_PER_S", -1)
+    own, *others = (Peer(name, tmp_path, b"trace") for name in ORDER[:3])
+    path, later = own.folder._path(KEY), own.folder._path(Key(blob_id(b"later")))
+    is_resting, rest = False, repair.Repairer._rest
+
+    async def note_rest(repairer: repair.Repairer, until_s: float) -> None:
+        nonlocal is_resting
+        is_resting = True
+        await rest(repairer, until_s)
+        is_resting = False
+
+    monkeypatch.setattr(repair.Repairer, "_rest", note_rest)
+    async with repairing(own, *others) as repairer:
+        await until(lambda: repairer.is_checked and repairer.lacking == 0 and is_resting)
+        others[0].keep(b"later")
+        await asyncio.sleep(0.5)
+        assert not later.exists()
+        path.unlink()
+        await until(lambda: path.exists() and later.exists())

@@ -136,7 +136,7 @@ class BlobSupervisor:
         while process.returncode is None and silent_s < STUCK_S and may_run():
             await asyncio.sleep(ASK_EVERY_S)
             has_answered |= self.stock is not None
-            before, work = work, work_of(process.pid)
+            before, work = work, [] if has_answered else work_of(process.pid)
             is_well = self.stock is not None if has_answered else work != before
             silent_s = 0.0 if is_well else silent_s + ASK_EVERY_S
 

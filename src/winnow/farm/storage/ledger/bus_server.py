@@ -28,7 +28,7 @@ from winnow.farm.storage.ledger.routes import (
     Routes,
 )
 
-PROBE_EVERY_S = 0.25
+PROBE_EVERY_S, PROBE_WHILE_WELL_EVERY_S = 0.25, 0.5
 # A server that passes no message on for this long is started afresh.
 SILENT_S = 30.0
 
@@ -109,7 +109,7 @@ class BusServer:
             with contextlib.suppress(nats.errors.Error):
                 probe = self._routes.probe(time.monotonic())
                 await client.publish(PROBE, msgspec.msgpack.encode(probe))
-            await asyncio.sleep(PROBE_EVERY_S)
+            await asyncio.sleep(PROBE_EVERY_S if self.complaint() else PROBE_WHILE_WELL_EVERY_S)
 
     async def _on_probe(self, account: str, message: Msg) -> None:
         probe = msgspec.msgpack.decode(message.data, type=Probe)

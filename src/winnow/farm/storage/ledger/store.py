@@ -19,7 +19,7 @@ from aiohttp import web
 
 from winnow.farm.config import Access, StoreAddress, StoreConfig, load_config
 from winnow.farm.runtime.ports import require_free
-from winnow.farm.runtime.service import run_until_signalled, tls_context
+from winnow.farm.runtime.service import tls_context, until_signalled
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.calls import (
     OTHER_RELEASE,
@@ -263,4 +263,4 @@ def run_store(config_path: Path, name: str, folder: Path) -> None:
     """Runs a store under its watchdog, and returns after SIGTERM or SIGINT."""
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name}: %(message)s")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    Watchdog(lambda: run_until_signalled(serve(config_path, name, folder))).run()
+    Watchdog(lambda: asyncio.run(until_signalled(serve(config_path, name, folder)))).run()
