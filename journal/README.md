@@ -181,6 +181,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Machines on lease](machines-on-lease.md)
 - [Scheduling by machine](scheduling-by-machine.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [A coordinator on many cores](a-coordinator-on-many-cores.md)
+- [Uploads that keep up](uploads-that-keep-up.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 - [A token works only while the present ledger confirms it](only-the-present-ledger-confirms.md)
