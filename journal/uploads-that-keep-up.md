@@ -7,15 +7,18 @@ At 984b4db8, on 600 workers with 40 searches under way, one client sent 2 GB of 
 `python -m bench.farm.burst --tls --ingest 2` had hidden that in two ways: it sent through 16 clients, and its traces had one switch. With one client and 400 switches it shows the same, on one machine of 32 cores.
 
 **The cause is that one interpreter is full.** An upload of 1.9 MB cost a coordinator 40 ms, so 2 GB a minute took 0.7 of a core, and a client kept to one coordinator. That same process was already full with its third of the searches.
+On the 600 workers it took 55 to 65 ms an upload, and ran at 88 to 98% of a core while the other five ran at 35 to 60%.
 Of those 40 ms, 16 went to checking the trace's cover. That takes 7 ms, mostly for the topology, and the hook that bounds its time doubles it.
 
 ## The options
 
-40 searches on 608 stand-in workers, with six stores, three coordinators and TLS. Each cell has three runs, taken in turns with another row's.
+40 searches on 608 stand-in workers, with six stores, three coordinators and TLS. Each cell has three runs, taken in turns with another row's: the first with the last, and the middle two with each other, on a host that was at times short of CPU. All but the first row have the stores' changes below.
 
 | | 99% of uploads | Median upload | The 40 were in after | Slowest search |
 |---|---|---|---|---|
 | Before | 5.8, 4.4, 5.7 s | 3.5, 2.3, 1.6 s | 3.3, 2.4, 2.2 s | 28.0, 27.4, 24.7 s |
+| A client that spreads its uploads | 1.8, 0.83, 1.1 s | 0.78, 0.18, 0.18 s | 3.5, 1.7, 1.6 s | 32.1, 23.9, 24.4 s |
+| Uploads in a process of their own, and the jobs in one other | 0.70, 0.73, 1.3 s | 0.15, 0.19, 0.32 s | 1.9, 1.9, 3.0 s | 22.1, 24.7, 24.8 s |
 | **Further processes for the jobs, and a client that spreads its uploads** | 0.48, 0.50, 0.62 s | 0.14, 0.12, 0.12 s | 1.9, 1.8, 1.9 s | 18.6, 20.3, 19.8 s |
 
 [The further processes](a-coordinator-on-many-cores.md) cost CPU: 27 to 29 ms for each replay, against 16 to 20. They came with two changes that make the first design simpler:
