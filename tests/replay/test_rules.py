@@ -238,7 +238,7 @@ def test_all_that_changes_a_replay_is_in_its_identity() -> None:
         "variant": 1,
         "repeat": 2,
     }
-    changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),)}
+    changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),), "overlaps": True}
     assert set(changes) == set(Subsequence.__struct_fields__)
     plain = Subsequence((0, 1))
     others = {replace(plain, **{name: value}).identity() for name, value in changes.items()}

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from winnow.minimize.clues.moves import Port, last_ports, origins_of, starts_of, to_free_ports
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.outline import Outline
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 from winnow.replay.graph import END
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action, Line
@@ -30,6 +30,7 @@ _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
 )
 _MORE_THAN_ANY_FIELDS = 8
 _AS_WRITTEN, _AS_RECORDED = 1, 2
+_MOST_INPUTS_OF_A_GUESS = 64  # a short guess has the best chance in its recorded order
 
 SwitchChoice = Callable[[SwitchPicker, Sequence[Line]], set[int]]
 # Equal for candidates that do the same things, on whichever switches and in any order.
@@ -73,6 +74,7 @@ class Candidates:
         self.whole = Subsequence(tuple(sorted(self.inputs)))
         self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
+        self._may_overlap = outline.may_overlap
         self._recorded_seeds = outline.seeds
         self._moves = {
             each.number: each.line
@@ -100,6 +102,11 @@ class Candidates:
         unlisted *= candidate.orderings is None
         seeds = sum(len(seed.values) for seed in self.seeds_of(candidate))
         return Size(len(candidate.inputs), complexity, switches, unlisted, listed, gaps_s, seeds)
+
+    def overlapped(self, candidate: Subsequence) -> Subsequence:
+        """The same trace with its far bursts played together, if that is much quicker."""
+        is_long = len(candidate.inputs) > _MOST_INPUTS_OF_A_GUESS and candidate.style == "recorded"
+        return replace(candidate, overlaps=True) if self._may_overlap and is_long else candidate
 
     def seeds_of(self, candidate: Subsequence) -> tuple[Seed, ...]:
         return self._recorded_seeds if candidate.seeds is None else candidate.seeds
@@ -140,6 +147,7 @@ class Candidates:
             gaps=tuple(gap for gap in candidate.gaps if gap.before == END or gap.before in kept),
             rewrites=tuple(sorted(rewrites.items())),
             starts=starts,
+            overlaps=candidate.overlaps and len(kept) > MAX_INPUTS_WITH_HISTORY,
         )
 
     def _starts_for(

@@ -274,7 +274,8 @@ class Certifying:
         most_inputs = best.inputs // 3 if best else math.inf
         for each in self._bench.evidence.leads:
             is_of_a_size = max(FEW_INPUTS, lead.size.inputs - 1) < each.size.inputs <= most_inputs
-            if not (is_of_a_size and each.size.has_recorded_orderings and self.improves(each)):
+            has_them_all = each.size.has_recorded_orderings and not each.subsequence.overlaps
+            if not (is_of_a_size and has_them_all and self.improves(each)):
                 continue
             if each.has_batch and (each.verdict is None or not each.misses):
                 return each

@@ -131,8 +131,9 @@ class SearchLedger:
         best = self.best
         return best is None or (inputs <= best.inputs and orderings <= best.orderings)
 
-    def is_new_finding(self, attempt: Attempt) -> bool:
-        if attempt.outcome != "missed" or attempt.violation is None:
+    def is_new_finding(self, attempt: Attempt, was_overlapped: bool = False) -> bool:
+        """Overlapped bursts may ask more of a controller at once than the user meant to."""
+        if attempt.outcome != "missed" or attempt.violation is None or was_overlapped:
             return False
         is_fair = not attempt.violation.witnesses[
             0
@@ -195,7 +196,7 @@ class SearchLedger:
             place.append(NumberedAttempt(number, attempt))
         if started.kind == ALONE and not attempt.is_spoilt:
             standing.alone.append(attempt)
-        if attempt.violation is not None and self.is_new_finding(attempt):
+        if attempt.violation and self.is_new_finding(attempt, started.subsequence.overlaps):
             finding = Finding(number, attempt.violation, attempt.reason.startswith(ANOTHER_BUG))
             self.findings[_kind_of(attempt.violation)] = finding
 

@@ -14,6 +14,7 @@ from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import OutlinedInput, bursts_that_wrote, read_steps
 from winnow.minimize.entries import Original
+from winnow.replay.derive.overlap import may_move
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
@@ -24,6 +25,9 @@ from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.topologies.topology import Topology
+
+# Overlapping costs a search one more replay of the whole trace, which it must be likely to repay.
+_FEWEST_EVENTS_TO_OVERLAP, _FEWEST_BURSTS_TO_OVERLAP, _MOST_STAYING_SHARE = 50_000, 64, 0.2
 
 
 class Outline(Struct, frozen=True):
@@ -38,6 +42,7 @@ class Outline(Struct, frozen=True):
     diagnosis: Diagnosis | None = None
     rewrites: tuple[Rewrite, ...] = ()  # strong faults to try in the place of its accidents
     fair_faults: FairFaults = FairFaults()
+    may_overlap: bool = False  # its long replays are far quicker so (replay/derive/overlap.py)
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -66,7 +71,15 @@ def outline_of(trace: Trace) -> Outline:
         diagnosis=diagnosis,
         rewrites=rewrites_of(trace, diagnosis),
         fair_faults=fair_faults(header.target),
+        may_overlap=summary.events >= _FEWEST_EVENTS_TO_OVERLAP and _has_bursts_to_move(steps),
     )
+
+
+def _has_bursts_to_move(steps: Sequence[OutlinedInput]) -> bool:
+    bursts = {each.burst for each in steps}
+    staying = {each.burst for each in steps if not may_move(each.line, each.master)}
+    are_many = len(bursts) >= _FEWEST_BURSTS_TO_OVERLAP
+    return are_many and len(staying) <= _MOST_STAYING_SHARE * len(bursts)
 
 
 def with_priors(outline: Outline, needed_kinds: Sequence[str]) -> Outline:

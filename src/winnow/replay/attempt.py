@@ -79,6 +79,7 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
     # further one in the next. trace/scenarios/rounds.py says what a variant changes.
     variant: int = 0
     repeat: int = 1
+    overlaps: bool = False  # bursts far from the violation go in together (derive/overlap.py)
 
     @property
     def opening(self) -> Line:
@@ -112,7 +113,7 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
             "extras": [(each.beside, format_line(each.line), each.is_after) for each in extras],
         }
         # A result from before these fields came keeps its identity.
-        for name in ("seeds", "style", "extras", "variant", "repeat"):
+        for name in ("seeds", "style", "extras", "variant", "repeat", "overlaps"):
             if getattr(self, name) == getattr(_PLAIN, name):
                 del fields[name]
         return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:32]

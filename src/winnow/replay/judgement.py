@@ -48,8 +48,9 @@ class ReplayFacts:
     departure: str = ""  # where it left the recording
     passed: Violation | None = None  # the first other violation, past which it carried on
     is_played_out: bool = False  # it met another violation, and yet went on to its end
-    # It failed while a round was undone, by inputs that the recording may not have. Those may set
-    # off another bug, which a search must not follow. The check of a build counts it.
+    # It failed while a round was undone, or among overlapped bursts, so after inputs that the
+    # recording may not have in that order. Those may set off another bug, which a search must not
+    # follow. The check of a build counts it.
     is_astray: bool = False
     was_stopped: bool = False  # for a developer to look around
     must_upgrade: bool = False  # it begins as an old build, and is to judge the new one

@@ -239,6 +239,8 @@ class ReplayPlayer(Player):
         """Ends the controller, and gives all that this replay alone can tell."""
         run = dataclasses.replace(self._run.facts(), has_drifted=bool(self._drift))
         judging, is_whole = self._testbed.target.judging, self._testbed.options.watches_out_grace
+        last = run.violation and run.violation.after_input
+        is_amid_layers = any(cue.is_moved and cue.number == last for cue in self._plan.cues)
         return ReplayFacts(
             run,
             self._plan.violation,
@@ -248,7 +250,7 @@ class ReplayPlayer(Player):
             departure=explain_miss(self._plan, self._gate, run.violation),
             passed=self.first_passed,
             is_played_out=self._is_played_out,
-            is_astray=self._has_failed_while_undoing and not is_whole,
+            is_astray=(self._has_failed_while_undoing or is_amid_layers) and not is_whole,
             judge_may_not_fit=bool(judging and judging.may_not_fit),
         )
 

@@ -136,7 +136,7 @@ class Ingredients:
                 Ingredient(IngredientKind.SEEDS, it) for it in (seed, (seed.name, len(seed.values)))
             )
         yield Ingredient(IngredientKind.VARIANT, candidate.variant)
-        yield Ingredient(IngredientKind.STYLE, candidate.style)
+        yield Ingredient(IngredientKind.STYLE, (candidate.style, candidate.overlaps))
 
 
 def _as_ingredient(edge: Edge) -> Ingredient:

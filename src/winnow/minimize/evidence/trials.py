@@ -160,6 +160,7 @@ class Trial:
             self.size.switches >= other.size.switches
             and ours.orderings in (None, theirs.orderings)
             and (ours.style, ours.variant) == (theirs.style, theirs.variant)
+            and ours.overlaps <= theirs.overlaps
             and theirs.seeds in ((), ours.seeds)
             and all(edge in ours.added for edge in added)
             and all(it in ours.extras for it in theirs.extras if it.beside in ours.inputs)
@@ -177,6 +178,7 @@ class Trial:
         gaps_s = {gap.before: gap.seconds for gap in ours.gaps}
         return (
             self.size.unlisted >= other.size.unlisted
+            and ours.overlaps <= theirs.overlaps
             and ours.added == theirs.added  # one that is not in the recording may spoil the race
             and (ours.orderings is None or set(theirs.orderings or ()) <= set(ours.orderings))
             and all(gaps_s.get(gap.before, 0.0) >= gap.seconds for gap in theirs.gaps)

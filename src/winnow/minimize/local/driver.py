@@ -179,7 +179,7 @@ class Driver:
                 self._search.wrap_up("this machine is too busy to judge a replay", left_s=0)
             attempt = for_a_batch(answer) if started.in_batch else answer
             log = self._folder.log_path(number)
-            if self._ledger.is_new_finding(attempt):
+            if self._ledger.is_new_finding(attempt, started.subsequence.overlaps):
                 save(finding_path(self._out, number), log.read_bytes())
             # The search asks for logs only near its end, and its time may run out before that.
             is_hit = attempt.outcome == "reproduced"

@@ -27,21 +27,28 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     """Proposes each guess at the inputs that cause the bug once, and then the whole trace.
 
     Stretches of the trace in their author's own words take turns with the most suspect inputs in
-    their recorded order. The more guesses have missed, the more are started at once.
+    their recorded order. The more guesses have missed, the more are started at once. A long
+    one has its bursts overlapped, and so have its cuts if it hits. That may lose a race, so the
+    whole trace is played in its recorded order too.
     """
     chance, is_dear = 0.3 / (1 + bench.evidence.judged / 4), bench.effort.are_starts_dear
     written, recorded = _in_own_words(bench, whole), first_guesses(bench, whole)
+    overlapped = bench.candidates.overlapped
     # Beside a store, the recorded order of messages seldom comes about again in a shorter trace.
     is_by_chance = is_dear or bool(bench.outline.rewrites)
     first, second = (written, recorded) if is_by_chance else (recorded, written[:1])
     for candidate in (*first[:3], *second[:1], *first[3:6], *second[1:2], *first[6:], *second[2:]):
         rounds = min(_ROUNDS_OF_A_GUESS, bench.most_rounds(candidate)) if is_dear else 1
         kind = OWN_WORDS if candidate in written else ""
-        yield Proposal(candidate, chance, tries=1, rounds=rounds, kind=kind)
-    yield Proposal(whole.subsequence, tries=1)
+        yield Proposal(overlapped(candidate), chance, tries=1, rounds=rounds, kind=kind)
+    quick = bench.evidence.trial(overlapped(whole.subsequence))
+    yield Proposal(quick.subsequence, tries=1)
+    if quick.subsequence != whole.subsequence:
+        yield Proposal(whole.subsequence, tries=1)
     if not whole.tries:
         # While the whole trace runs, free slots cut it, which saves a long round if it hits.
-        yield from (Proposal(each.candidate, tries=1) for each in cuts(bench, whole))
+        uncut = whole if quick.tries or quick.subsequence == whole.subsequence else quick
+        yield from (Proposal(each.candidate, tries=1) for each in cuts(bench, uncut))
 
 
 def further_guesses(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

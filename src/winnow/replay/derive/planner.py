@@ -7,14 +7,15 @@ That scenario is played just like one that a person wrote. So a replay enforces 
 waits that are listed in it, and an exported scenario is the very thing that was replayed.
 """
 
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.absent import with_victims_fitted
 from winnow.replay.derive.calm import with_calm_before_moves
+from winnow.replay.derive.overlap import Overlap
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
 from winnow.replay.derive.writing import cues_of, with_edges, with_extras, without_settles_before
@@ -89,23 +90,31 @@ class Planner:
             for number in subsequence.inputs
             if number in self.lines and fits(rewrites.get(number, self.lines[number]))
         ]
+        violation, gaps, overlap = self._trace.summary.violation, subsequence.gaps, None
+        if subsequence.overlaps:
+            lines = {number: rewrites.get(number, self.lines[number]) for number in kept}
+            overlap = Overlap(study.bursts, lines, topology, violation, study.onset, study.habits)
+            gaps, kept = _gaps_before(overlap.staying, gaps, kept), overlap.staying
         bursts = [self._burst(index) for index in sorted({self._burst_of[each] for each in kept})]
         if subsequence.switches:
             recorded = self._trace.header.topology
             bursts = [with_victims_fitted(each, recorded, topology) for each in bursts]
         edges = [*self._orderings(subsequence, bursts, kept), *subsequence.added]
-        edges += _gap_edges(subsequence, kept)
+        edges += _gap_edges(gaps, kept)
+        if overlap and subsequence.orderings is None:
+            edges += overlap.edges()
         edges = [edge for edge in edges if _can_happen(edge, switches)]
         cues = cues_of(bursts, set(kept), rewrites, switches, subsequence.style == "written")
         if subsequence.style == "tight":
             waits = own_words.in_place_of_settles(bursts, set(kept), study.habits)
             cues = without_settles_before({edge.line for edge in waits}, cues)
+        if overlap:
+            cues = [*overlap.with_layers(cues)]
         extras = [each for each in subsequence.extras if fits(each.line) and not each.line.part]
         if any(each.beside in (START, *kept[:1]) for each in extras):
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         cues, placed = with_edges(cues, edges, self._burst_of)
-        violation = self._trace.summary.violation
         cues = with_calm_before_moves(cues, study.bursts, violation, study.habits)
         if extras:
             cues, placed = with_extras(cues, placed, extras, self._first_free_number)
@@ -202,8 +211,20 @@ def _can_happen(edge: Edge, switches: set[int]) -> bool:
     return all(switch is None or switch in switches for switch in named)
 
 
-def _gap_edges(subsequence: Subsequence, kept: list[int]) -> Iterator[Edge]:
+def _gaps_before(staying: list[int], gaps: Sequence[Gap], kept: list[int]) -> tuple[Gap, ...]:
+    """Moves the waits before overlapped inputs on to the next input that stays."""
+    waits_s, stays = {gap.before: gap.seconds for gap in gaps}, {*staying, END}
+    moved, due_s = [], 0.0
+    for number in (*kept, END):
+        due_s += waits_s.get(number, 0.0)
+        if due_s and number in stays:
+            moved.append(Gap(number, due_s))
+            due_s = 0.0
+    return tuple(moved)
+
+
+def _gap_edges(gaps: Sequence[Gap], kept: list[int]) -> Iterator[Edge]:
     previous = dict(zip([*kept, END], [None, *kept], strict=True))
-    for gap in subsequence.gaps:
+    for gap in gaps:
         if gap.before in previous:
             yield Edge("gap", gap.before, previous[gap.before], seconds=gap.seconds)

@@ -165,7 +165,7 @@ class _Layout:
     def __init__(self, cues: list[Cue], burst_of: Mapping[int, int]) -> None:
         self._burst_of = burst_of
         self._index_of = {cue.number: at for at, cue in enumerate(cues) if cue.number is not None}
-        self._kept = list(self._index_of)
+        self._kept = sorted(self._index_of)
         self._last = len(cues) - 1
         self._settle_of: dict[int, int] = {}  # by burst
         self._first_of: dict[int, int] = {}  # by cue: the first line of its burst
@@ -202,7 +202,8 @@ class _Layout:
         if edge.since is None:
             return carrier - 1 if not edge.then or carrier > self._first_of[carrier] else None
         if not (edge.first or edge.then):
-            return self._index_of.get(edge.since)
+            start = self._index_of.get(edge.since)
+            return None if start is None or start > carrier else start  # as overlapping may put it
         start = self._at_or_before(edge.since)
         start = self._first_of[carrier] if start is None else start
         return start if self._first_of[carrier] <= start < carrier else None

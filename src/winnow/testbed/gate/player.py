@@ -42,6 +42,7 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     role: str | None = None  # the one that this input follows, in place of the master
     is_extra: bool = False  # the recording does not have this line
     calm_s: float = 0.0  # no variation may make its wait shorter (replay/derive/calm.py)
+    is_moved: bool = False  # out of its recorded burst (replay/derive/overlap.py)
 
     @property
     def leader(self) -> int | None:

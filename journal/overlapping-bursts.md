@@ -1,0 +1,54 @@
+# A quicker replay of a whole long trace
+
+**The problem.** On 600 workers, the slowest searches waited for two or three replays of nearly a whole trace in a row, and each took 35 s on one core. The aim was 9 s, with the same verdicts and no fewer hits.
+**It was missed.** Overlapping the bursts takes Kestrel's to about two thirds, and Heron's to about a third.
+
+## The roofline
+
+One replay of Kestrel's `lost-update` on 400 switches (seed 2: 2,139 inputs in 202 bursts, 169,203 events), on one core of a busy Xeon. Reading the trace took 0.3 s more, and studying it 0.6 s.
+
+| Who | CPU seconds | Of which |
+|---|---|---|
+| The controller | 16.0 | nearly all its own Python: routes, polls and handshakes |
+| Winnow's Python | 14.3 | the switches 2.1, the plan 1.5, sends 1.2, the exchange and its records 1.1, the diagnosis 1.0, the gate 1.0, **all checks 0.75**, asking the timekeeper 0.7, dialling 0.5 |
+| The timekeeper | 2.7 | |
+
+| When | Bursts | Real seconds as recorded | Overlapped |
+|---|---|---|---|
+| The plan and the start-up | | 2.8 | 1.9 |
+| Faults of the network alone | 158, or 69 overlapped | 17.1 | 5.0 |
+| With a backup's pause, crash or partition | 29 | 4.1 | 5.3, since they take in other inputs |
+| With a replica's restart | 9 | 5.4 | 5.4 |
+| Failovers | 6 | 2.1 | 2.1 |
+
+So **no replay in the recorded order can take under 16 s on one core,** even if Winnow cost nothing. The controller must be given less to do. Even then, the start-up, the restarts and the failovers take about 9 s, for as long as every input goes in.
+
+## The options
+
+| Design | Gain by itself | |
+|---|---|---|
+| No checks before the place of the violation | 2% at most | Not built. The checks are incremental already, and they also tell a settle to wait for a repair |
+| No recording that nobody reads | under 1% | Not built. A record is one tuple, and the diagnosis reads them all |
+| A native module that moves and frames bytes | under 5% | Not built. Framing is 1% of the whole, and the rest of `send` and `recv` is the kernel's |
+| Four cores | 36.6 to 30.0 s | A worker [borrows idle cores](lending-cores.md) already. We had expected half, but the master and the switches take turns: each waits for the other's answer |
+| The gate files its barriers by type of message; the search for a network's islands is linear; a diagnosis passes over what writes nothing | 15.8 to 14.4 s of Winnow's Python, so about 4% | Built. It is within the noise of whole replays |
+| The look for a dead main thread uses files that are open | Heron on 400 switches: it was 3.8 s of 49 | Built. It listed 1,200 threads' children after each settle |
+| **Bursts that share nothing go in together** (`derive/overlap.py`) | see below | Built |
+
+
+
+## How overlapping came to be as it is
+
+- **Merging only neighbouring bursts** was ruled out on paper. Six in ten failures are mended in the next burst, so neighbours nearly always share a link. Inputs have to be moved past each other.
+- **The first form kept only the last four bursts,** and the last four at the violation's place. It lost `stale-retirement` in three runs of three (seed 301), whose timer is started 2 s before the end by an input that the violation does not name. Now every burst within 1.25 times `grace` stays too. That adds 7 to Kestrel's 114 settles.
+- **A replay that tries the overlapped order first, and the recorded one after a miss,** would lose no hit and need no change to the search. But with Kestrel a miss would cost 1.65 times as much, so the mean is worse unless six in ten hit. Whether overlapping loses a bug is a trait of the trace, which one replay tells. So the search asks: it plays the whole trace both ways, and its cuts inherit the way of the trace that hit.
+- **An overlapped trace of 51 inputs was certified along the way** in the first real search. It had only 14 orderings, and no later result may have more than an earlier one. Such interim results are now made only in the recorded order.
+- A violation in the middle of the layers is no hit, and another violation in an overlapped replay is no finding. Hundreds of faults at once may be more than the user meant to ask.
+
+## What stands in the way
+
+- **Traces that the fuzzer made gain little.** A quarter of their bursts upset the master, and nothing is moved past those. Two of them went from 65 and 82 settles to 47 and 57. A search does not overlap such a trace.
+- **A far race between two things that share nothing is lost,** and the search then pays for one overlapped replay and its first cuts.
+- **A busy controller's clock runs on,** so it polls for as long as it computes. That is a quarter of Kestrel's overlapped events, and half of Heron's on 400 switches. A clock that went slower while anything works would cut those, but it changes every race and every limit that Winnow measures in seconds.
+- With a thread for each of 400 switches, a tenth of a start-up goes into the kernel's walk over all threads, in the timekeeper's `waitpid` after each stop.
+- Fuzzing cannot be doubled from Winnow's side: with Kestrel on 400 switches, Winnow's Python is 46% of the CPU, and its largest single item is `send`, at a tenth.
