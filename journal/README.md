@@ -29,6 +29,8 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Following one cause](following-one-cause.md)
 - [What a starved replay may prove](starved-replays.md)
 - [Long turns on one core](long-turns.md)
+- [Evidence at the failure](evidence-at-the-failure.md)
+- [Tests on a slow machine](tests-on-a-slow-machine.md)
 - [Sound replays that were thrown away as frozen](a-session-shares-one-core.md)
 - [What one replay costs a one-core worker](cost-of-a-replay.md)
 

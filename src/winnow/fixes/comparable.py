@@ -121,6 +121,7 @@ def _check(recorded: Target, judge: Target, build: Target) -> Check:
         invariants=tuple(it for it in named if it in (*INVARIANTS, *judge.check.functions)),
         declared=judge.check.declared,
         members=judge.check.members,
+        collect=build.check.collect,
         never=judge.check.never,
         outage_s=recorded.check.outage_s or judge.check.outage_s or build.check.outage_s,
     )

@@ -33,6 +33,7 @@ from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
+from winnow.testbed.declared.commands import collect
 from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartError
 from winnow.testbed.failed_inputs import RecordedFailures
 from winnow.testbed.gate.gate import Gate
@@ -200,7 +201,7 @@ class Replayer:
         if self._target == self._trace.header.target:
             return self._attempt(None, None, False, False).violation
         with suppress(BadInputError, ControllerError):
-            options = replace(self._options, may_fail=None, sought_crash=None)
+            options = replace(self._options, may_fail=None, sought_crash=None, evidence=None)
             return Replayer(self._trace, options=options)._end_of_the_whole()
         return None
 
@@ -241,6 +242,7 @@ class Replayer:
                     player.has_had_enough = enough_marker(log).exists
                 said = self._play(run, player, has_rival, lingers=survived is not None)
                 _require_a_true_clock(run, plan, is_whole=subsequence is None)
+                collect(run.testbed)
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 attempt = self._judged(unmade, run, player, subsequence, real_time)
                 if (

@@ -11,6 +11,7 @@ import dataclasses
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 from msgspec import UNSET
@@ -46,8 +47,11 @@ class SteppingReplayer(Replayer):
     _may_trace = False  # a debugger could not attach, so elections are left to chance
     _may_run_twice = False
 
-    def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
-        super().__init__(trace, target, Options(real_time=True, is_debugged=True))
+    def __init__(
+        self, trace: Trace, target: Target | None, guide: Guide, evidence: Path | None = None
+    ) -> None:
+        options = Options(real_time=True, is_debugged=True, evidence=evidence)
+        super().__init__(trace, target, options)
         self._target = replace(self._target, unfrozen=UNSET)  # to check those would need tracing
         self._guide = guide
 

@@ -26,6 +26,7 @@ from winnow.testbed.openflow.switch_processes import make_network
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
+from winnow.testbed.processes.evidence import Evidence
 from winnow.testbed.processes.full_disks import FullDisks
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
@@ -86,6 +87,7 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
+        self.evidence = options.evidence and Evidence(options.evidence, workspace, resources)
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
@@ -96,6 +98,8 @@ class Deployment:
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check)
         self._build_machines(workspace)
+        if self.evidence:
+            self.evidence.machines = self.machines
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
@@ -211,6 +215,8 @@ class Deployment:
             self.recording.warn("a log line is over 64 KiB long, and no state in its end was seen")
         text = f"{process.name}: {line}" if self.target.processes else line
         self.recording.add_output(self.exchange.now_us, process.machine, text)
+        if self.evidence:
+            self.evidence.note_line(process, self.exchange.now_us, line)
         self.log_watch.saw(process, line)
         if "exception" in self.target.check.invariants:
             self.tracebacks.saw(self.machines[process.machine].members[process.name], line)

@@ -74,6 +74,7 @@ def open_run(
         options = replace(options, sees_children_die=header.sees_children_die)
         options = replace(options, parts_temporary_files=header.parts_temporary_files)
         options = replace(options, notes_opened_files=_notes_opened_files(header, options))
+        options = replace(options, evidence=options.evidence and options.evidence / header.run_id)
         kind = RouterTestbed if header.target.routers else Testbed
         testbed = kind(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.

@@ -1,5 +1,6 @@
 """Options for running a target on this machine. They are not stored in the trace."""
 
+from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
@@ -25,6 +26,8 @@ class Options(Struct, frozen=True):
     sought_crash: Violation | None = None
     # Whether nothing may trace the controller only to read its crashes, so that a debugger can.
     is_debugged: bool = False
+    # A folder in which each run leaves its logs, state and cores, under its id. See evidence.py.
+    evidence: Path | None = None
     # In a replay on the recorded build, when that was recorded. Any newer code is not that build.
     recorded_unix_s: float = 0.0
     # The inputs whose commands may fail. If another does, the run gets no verdict.

@@ -40,6 +40,7 @@ _LEAST_LIMIT_S = 180.0
     epilog=example(
         "winnow replay failure.trace --times 5",
         "winnow replay minimal.trace --target fixed/target.toml --logs replays",
+        "winnow replay minimal.trace --keep evidence",
         "winnow replay minimal.trace --step",
     )
 )
@@ -67,6 +68,14 @@ def replay(
             "is kept, beside the trace.",
         ),
     ] = None,
+    keep: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FOLDER",
+            help="Keep the evidence of each replay in this new folder: whole logs, state folders, "
+            "cores, packets, and the output of the target's `collect` command.",
+        ),
+    ] = None,
     # This lets a person look at the network between inputs; that gain was not measured. It is off
     # because a stop changes the timing, so that a miss proves nothing. Turn it on to debug a
     # result. See journal/checking-a-fix.md.
@@ -82,12 +91,14 @@ def replay(
     could be judged, or if the build may have kept one from being judged. A trace carries its
     controller, so replaying one runs its author's code.
     """
+    from winnow.cli.local.keeping import folder_for_runs, keep_replay
     from winnow.cli.local.step_prompt import StepPrompt
     from winnow.fixes.judging import judged_by, replay_in_turn, under_each_judge
     from winnow.fixes.replaying import side_by_side
     from winnow.replay.driver import Replayer
     from winnow.replay.plan import most_rounds_of
     from winnow.replay.stepping import SteppingReplayer
+    from winnow.testbed.options import Options
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)
@@ -98,8 +109,6 @@ def replay(
         build = judged_by(load_target(judge) if judge else None, build)
         targets = [build_to_run(trace, each) for each in under_each_judge(recorded, build)]
     install_aloud(targets[0])
-    replayers = [Replayer(trace, each) for each in targets if not step]
-    replayers = replayers or [SteppingReplayer(trace, targets[0], StepPrompt())]
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
     else:
@@ -115,7 +124,12 @@ def replay(
     sought = trace.summary.violation
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
-    with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
+    with (
+        tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch,
+        folder_for_runs(keep) as runs,
+    ):
+        replayers = [Replayer(trace, it, Options(evidence=runs)) for it in targets if not step]
+        replayers = replayers or [SteppingReplayer(trace, targets[0], StepPrompt(), runs)]
         paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayers)
@@ -128,6 +142,8 @@ def replay(
             log = paths[index]
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
+            if runs:
+                note(f"  Its evidence is in {keep_replay(runs, attempt.run_id, index + 1, log)}")
             seen = attempt.violation or attempt.doubted_violation
             is_sought = attempt.outcome == "reproduced" or (
                 attempt.doubted_violation

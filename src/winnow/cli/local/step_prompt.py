@@ -10,6 +10,7 @@ from winnow.cli.local.summary import verdict_lines
 from winnow.cli.output import note
 from winnow.fabric.view import Flow, NetworkView
 from winnow.replay.stepping import Stop, Stride
+from winnow.testbed.processes.member import Member
 from winnow.testbed.testbed import Testbed
 from winnow.trace.words import describe_line
 
@@ -21,7 +22,7 @@ _HELP = """\
   continue       go on to the end
   tables SWITCH  list a switch's flow entries
   path FROM TO   follow a frame from one host to another
-  replicas       their process ids, for a debugger, and who is master
+  replicas       the ids of all processes, for a debugger, and who is master
   log REPLICA    the end of a replica's output
   quit"""
 
@@ -92,9 +93,9 @@ def _answer(words: list[str], testbed: Testbed) -> list[str]:
             hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in route.hops)
             return [f"  {hops}, and it reaches {', '.join(ends) or 'nobody'}"]
         case ["replicas"]:
-            return [_replica_line(testbed, number) for number in range(len(testbed.replicas))]
-        case ["log", number] if number in map(str, range(len(testbed.replicas))):
-            return testbed.replicas[int(number)].log_tail.splitlines()[-_LOG_LINES:]
+            return [_process_line(testbed, each) for each in testbed.supervisor.members]
+        case ["log", number] if number in map(str, range(len(testbed.machines))):
+            return testbed.machines[int(number)].log_tail.splitlines()[-_LOG_LINES:]
     return ["There is no such command, switch, host or replica.", _HELP]
 
 
@@ -103,10 +104,9 @@ def _flow_line(flow: Flow) -> str:
     return f"  table={flow.table} priority={flow.priority} match={match} actions={flow.actions}"
 
 
-def _replica_line(testbed: Testbed, number: int) -> str:
-    replica = testbed.replicas[number]
-    if not replica.is_alive:
-        return f"  replica {number}: not running"
-    pids = " ".join(map(str, replica.pids()))
-    part = ", the master" if testbed.network.leading_replica() == number else ""
-    return f"  replica {number}: pid {pids}{part}{', paused' if replica.main.is_paused else ''}"
+def _process_line(testbed: Testbed, member: Member) -> str:
+    if not member.is_alive:
+        return f"  {member}: not running"
+    pids, number = " ".join(map(str, member.pids())), member.id.machine
+    leads = testbed.network.leading_replica() == number and member is testbed.machines[number].main
+    return f"  {member}: pid {pids}{', the master' * leads}{', paused' * member.is_paused}"

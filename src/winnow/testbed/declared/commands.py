@@ -44,6 +44,24 @@ def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
     return [frozenset(map(int, words)) for words in lines if "".join(words).isdecimal()]
 
 
+def collect(testbed: Testbed) -> None:
+    """Runs the target's `collect` command on each machine, if the run keeps evidence.
+
+    The run has ended, so a crash that comes meanwhile is no part of it.
+    """
+    command, crash = testbed.target.check.collect, testbed.crash
+    if not (command and testbed.evidence):
+        return
+    for number in range(len(testbed.machines)):
+        testbed.crash = None
+        process = testbed.run_command(number, command)
+        ending = "was stopped by a crash" if testbed.crash else process.ending
+        kept = f"its last {len(process.log):,} of {process.fresh_lines:,} lines are above"
+        for line in (*process.log, f"[`collect` {ending}, and {kept}]"):
+            testbed.evidence.note_collected(number, line)
+    testbed.crash = crash
+
+
 def check_commands(
     testbed: Testbed, elapsed_s: Callable[[], float], grace_s: float
 ) -> Violation | str | None:

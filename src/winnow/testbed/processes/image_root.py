@@ -68,7 +68,7 @@ class ImageRoot:
             Path(place): workspace.here / expand(source, placeholders)
             for place, source in image.mounts.items()
         }
-        self._unnamed = workspace.folder / f"volumes-{process.machine}-{process.name}"
+        self._unnamed = workspace.volumes_of(process)
         taken = [*map(self._real, (*self._mounts, *self._volumes))]
         for place in (self._real(Path("/", each)) for each in image.volumes or ()):
             is_a_file = Path(f"{self._original}{place}").is_file()

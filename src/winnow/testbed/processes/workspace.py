@@ -13,6 +13,7 @@ from winnow.builds.view import BuildView, MountNamespace, is_hard_to_copy
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.installs import installed_folder, tree_of
 from winnow.testbed.processes.upgrade_folders import UpgradeFolders
+from winnow.testbed.system.addresses import ProcessId
 from winnow.testbed.system.namespaces import testbed_failure
 from winnow.trace.own_folders import new_own_folder, remove_abandoned
 from winnow.trace.removal import remove_folder
@@ -95,6 +96,10 @@ class Workspace:
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
+
+    def volumes_of(self, process: ProcessId) -> Path:
+        """The folder for the volumes of an image's process that the target does not name."""
+        return self.folder / f"volumes-{process.machine}-{process.name}"
 
     def _clear_away(self) -> None:
         with suppress(OSError):

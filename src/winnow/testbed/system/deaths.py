@@ -20,6 +20,8 @@ from winnow.trace.stacks import CallStack
 # If this is set to 1, no watcher is started, so that a debugger can attach from outside.
 UNWATCHED_VARIABLE = "WINNOW_UNWATCHED"
 WATCHED_VARIABLE = "WINNOW_WATCHED"  # is for processes/native/ignored_signals.c
+# If this names a folder, a tracer leaves a core there of each process whose stack it reads.
+CORES_VARIABLE = "WINNOW_CORES"
 UNREAD = CallStack(doubt="Winnow could not read its stack")
 
 

@@ -12,6 +12,7 @@ import ctypes
 import json
 import os
 import re
+import runpy
 import sys
 import zlib
 from collections import Counter
@@ -221,3 +222,6 @@ if __name__ == "__main__":
     if stack is not None:
         birth = f"\nbirth {pid} {json.dumps(birth_of(pid))}"
         os.write(1, f"{birth}\nstack {pid} {json.dumps(stack)}\n".encode())
+    if stack is not None and (cores := os.environ.get("WINNOW_CORES")):
+        write_core = runpy.run_path(str(Path(__file__).with_name("core_file.py")))["write_core"]
+        write_core(Path(cores), _MEMORY, facts[0], max(-status, 0), facts[4:])

@@ -89,6 +89,8 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     crash_name: str | UnsetType = UNSET  # a pattern for the line that names a crash. Likewise
     # For how long `hitless` lets two hosts be cut off. Likewise.
     outage_s: TimeLimit | UnsetType = field(default=UNSET, name="outage")
+    # A command whose output `replay --keep` saves for each machine at the end. Likewise.
+    collect: tuple[str, ...] | UnsetType = UNSET
 
     @property
     def names(self) -> tuple[str, ...]:

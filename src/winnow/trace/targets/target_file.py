@@ -292,7 +292,7 @@ def texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
     """
     tables = {
         "fuzz": {"commands": target.fuzz_commands},
-        "check": {"members": target.check.members},
+        "check": {"members": target.check.members, "collect": target.check.collect},
         "process": target.processes,
         "input": target.inputs,
         "invariant": target.check.declared,
