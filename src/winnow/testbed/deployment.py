@@ -26,7 +26,7 @@ from winnow.testbed.openflow.switch_processes import make_network
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
-from winnow.testbed.processes.evidence import Evidence
+from winnow.testbed.processes.evidence import EvidenceFolder
 from winnow.testbed.processes.full_disks import FullDisks
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
@@ -87,7 +87,7 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
-        self.evidence = options.evidence and Evidence(options.evidence, workspace, resources)
+        self.evidence = options.evidence and EvidenceFolder(options.evidence, workspace, resources)
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]

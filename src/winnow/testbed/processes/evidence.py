@@ -26,7 +26,7 @@ MOST_LOG_BYTES = 256 << 20  # for each process. The earlier half of a longer log
 MOST_FOLDER_BYTES = 1 << 30  # for all the folders together
 
 
-class Evidence:
+class EvidenceFolder:
     def __init__(self, folder: Path, workspace: Workspace, resources: ExitStack) -> None:
         """Make it before any process, so that `resources` have ended those when it copies."""
         self.machines: list[Machine] = []
