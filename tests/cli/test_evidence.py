@@ -26,13 +26,14 @@ FAULTY = """
 #include <signal.h>
 #include <stdlib.h>
 #include <unistd.h>
-struct route { int hops, *next; };
-void *wait_for_news(void *unused) { for (;;) pause(); }
+struct route { int hops, *next; }; volatile int has_begun;
+void *wait_for_news(void *unused) { for (has_begun = 1;;) pause(); }
 void give_up(int signal) { abort(); }
 int follow(struct route *route) { return *route->next; }
 int main(void) {
     pthread_t other;
     pthread_create(&other, 0, wait_for_news, 0);
+    while (!has_begun) usleep(1000);
     signal(SIGSEGV, give_up);
     struct route *route = calloc(1, sizeof *route);
     route->hops = 4711;
