@@ -1,7 +1,9 @@
 """Makes one fuzzing run: starts the controller, and feeds it the fuzzer's inputs."""
 
+import os
 import random
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -9,16 +11,19 @@ from msgspec.structs import replace
 
 from winnow.fabric.view import NetworkView
 from winnow.fuzz.fuzzer import Fuzzer
+from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
+from winnow.testbed.errors import StartError
 from winnow.testbed.options import Options
-from winnow.testbed.recorder import record
+from winnow.testbed.recorder import can_be_replaced, record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.seeds import Seed, with_the_rest_drawn
+from winnow.trace.seeds import STEERING, Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 _SHARE_OF_RUNS_WITH_ONE_SEED = 0.75
+_SHARE_OF_STEERED_RUNS = 0.75
 
 
 def fuzz(
@@ -64,7 +69,16 @@ def fuzz(
 
     seeds = _seeds_for(target, seed)
     options = replace(options, stands_alone=options.stands_alone and events > 0)
-    return record(target, topology, bursts, out, options, "fuzz", seed, seeds, on_verdict)
+    run = partial(record, target, topology, bursts, out, options, "fuzz", seed)
+    is_untraced = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
+    if (steering := _steering_for(target, seed)) and can_be_replaced(out) and not is_untraced:
+        # A start may not bear the delays of steering. Then it is no fault of the controller's.
+        try:
+            return run((*seeds, steering), on_verdict)
+        except StartError as error:
+            if not error.is_at_start:
+                raise
+    return run(seeds, on_verdict)
 
 
 def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:
@@ -76,3 +90,14 @@ def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:
     chance = random.Random(f"seeds {seed}")
     count = 1 if chance.random() < _SHARE_OF_RUNS_WITH_ONE_SEED else target.replicas
     return with_the_rest_drawn((), target.drawn_seeds, count, chance)
+
+
+def _steering_for(target: Target, seed: int) -> Seed | None:
+    """Steers most runs of a controller that has a store or other processes beside it, whose races
+    no ordering decides. Turns hide a race that needs two messages at once, so some runs take none.
+    """
+    chance = random.Random(f"steering {seed}")
+    is_steerable = target.processes and target.controls_switches
+    if not (is_steerable and chance.random() < _SHARE_OF_STEERED_RUNS):
+        return None
+    return with_the_rest_drawn((), [STEERING], 1, chance)[0]

@@ -110,6 +110,8 @@ class Certificate(Struct, frozen=True):
     more_replaced: int = 0  # beyond those in `replaced`, which a long outage must not swell
     # Only for a result that repeats: how often the first round of a replay was enough.
     round_rate: Rate | None = None
+    # Only for a result that names a steering seed: how often its inputs failed without that.
+    unsteered_rate: Rate | None = None
 
     @property
     def inputs(self) -> int:

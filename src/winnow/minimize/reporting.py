@@ -11,6 +11,7 @@ from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Attempt
 from winnow.trace.crashes import is_nameless
+from winnow.trace.seeds import steering_seed_in
 
 # A certificate lists so many of its batch's inconclusive replays.
 MOST_REPLACED = 15
@@ -73,8 +74,19 @@ def report_of(
         or _doubt_of_rounds(bench, trial)
         or _DOUBT_OF_A_NAMELESS_CRASH * is_nameless(bench.outline.original.violation),
         round_rate=_rate_of(first_rounds) if trial.repeats else None,
+        unsteered_rate=_unsteered_rate(bench, trial),
     )
     return Reported(certificate)
+
+
+def _unsteered_rate(bench: Workbench, trial: Trial) -> Rate | None:
+    def is_steered(each: Trial) -> bool:
+        return steering_seed_in(bench.candidates.seeds_of(each.subsequence)) is not None
+
+    if not is_steered(trial):
+        return None
+    kin = (each for each in bench.evidence_of(trial).kin(trial) if not is_steered(each))
+    return _rate_of(_is_hit(it) for each in kin for it in each.attempts if not it.was_starved)
 
 
 def _doubt_of_rounds(bench: Workbench, trial: Trial) -> str:

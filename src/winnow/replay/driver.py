@@ -48,6 +48,7 @@ from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
+from winnow.trace.seeds import steering_seed_in
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
@@ -285,13 +286,15 @@ class Replayer:
     def _options_for(
         self, plan: ReplayPlan, is_whole: bool, real_time: bool, is_traced: bool
     ) -> Options:
+        is_steered = steering_seed_in(plan.seeds) is not None
         # A whole replay watches for all of `grace`, in case a build only delays the violation.
         options = replace(
             self._options,
             watches_out_grace=is_whole,
             probes=self._trace.summary.follows_probe,
             is_varied=plan.is_neighbour,
-            orders_timers=self._may_trace and need_tracing(cue.line for cue in plan.cues),
+            orders_timers=self._may_trace
+            and (is_steered or need_tracing(it.line for it in plan.cues)),
             # If the recorded build needs the timekeeper's help, another is judged with it too.
             notes_opened_files=is_traced
             or (self._may_trace and bool(self._trace.header.target.unfrozen)),

@@ -15,6 +15,7 @@ from winnow.trace.flaws import listing
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import liberty_in_words
 from winnow.trace.scenarios.rounds import start_of_last_round, undoing_of
+from winnow.trace.seeds import STEERING, Seed
 from winnow.trace.violation import Witness
 from winnow.trace.words import (
     counted,
@@ -133,7 +134,15 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
         what = f'last logged "{part.logged}"' if part.logged else None
         what = what or f"is master of switch {part.master_of}"
         lines.append(f"Replica {part.replica} is the one that {what} when the inputs begin.")
-    return [*lines, *(f"The controller starts with {seed}." for seed in named)]
+    lines += [f"The controller starts with {seed}." for seed in named if seed.name != STEERING]
+    return lines + [_steering_in_words(it, certificate) for it in named if it.name == STEERING]
+
+
+def _steering_in_words(seed: Seed, certificate: Certificate) -> str:
+    rate, without = certificate.unsteered_rate, "These inputs were not replayed without it."
+    if rate and rate.replays:
+        without = f"Without it, these inputs failed in {rate.hits} of {rate.replays} replays."
+    return f"The order of messages and the random numbers follow the seed {seed}. {without}"
 
 
 def rounds_in_words(certificate: Certificate, result: Trace) -> list[str]:

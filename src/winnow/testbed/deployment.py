@@ -42,12 +42,14 @@ from winnow.testbed.system.namespaces import Namespaces, NamespacesDeniedError
 from winnow.testbed.system.poller import Poller
 from winnow.testbed.wire.exchange import Exchange
 from winnow.testbed.wire.quiet import Quiet
+from winnow.testbed.wire.turns import Turns
 from winnow.testbed.wire.wiring import ProcessWiring
 from winnow.trace.crashes import SHORTENED_LINE
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import has_a_message, has_its_ending, is_similar_crash
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.seeds import steering_seed_in
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
@@ -78,11 +80,14 @@ class Deployment:
         self.network.follows_real_frames = options.follows_real_frames
         self.network.expect(target.check.reach, target.check.traffic)
         self.poller = resources.enter_context(closing(Poller()))
-        self.clock = resources.enter_context(closing(SkippingClock(self.poller)))
+        steering_seed = None if target.routers else steering_seed_in(options.seeds)
+        self.clock = resources.enter_context(closing(SkippingClock(self.poller, steering_seed)))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
         self.exchange = Exchange(
             self.poller, self.recording, self.network, self.quiet, self.policy, layout.controller
         )
+        if steering_seed is not None:
+            self.exchange.turns = Turns(steering_seed, layout.controller, target.check)
         self.namespaces: Namespaces | None = None  # if the system denies them
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
@@ -102,6 +107,7 @@ class Deployment:
             self.evidence.machines = self.machines
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
+        self.unconnected: set[tuple[int, int]] = set()  # those that a steered start has yet to make
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
         self.leaders: dict[str, int] = {}  # for each role, the replica that last logged its state
         # The same, but only until that process ends.
@@ -255,7 +261,7 @@ class Deployment:
 
     def connect(self, switch: int, replica: int) -> None:
         """Makes a switch dial a replica, unless either is down or their channel is cut."""
-        is_cut = (switch, replica) in self.cut_channels
+        is_cut = (switch, replica) in self.cut_channels or (switch, replica) in self.unconnected
         if self.replicas[replica].is_alive and self.network.is_up(switch) and not is_cut:
             self.control_ports[replica].want(switch)
 

@@ -60,7 +60,8 @@ class Options(Struct, frozen=True):
     # finding against the build. It is off so that a mistyped target replaces no earlier trace. A
     # worker turns it on. See journal/one-outcome.md.
     keeps_unfinished: bool = False
-    # Whether some line orders the timers. The controller is then traced, even in real time.
+    # Whether some line orders the timers, or a seed steers the run. The controller is then traced,
+    # even in real time.
     orders_timers: bool = False
     # Whether `SkippingClock.opened_files` is to know the files that the run opens. It is off
     # because the controller is then traced, even in real time, and stopped at each file.

@@ -24,7 +24,7 @@ from winnow.trace.sameness import same_violation
 from winnow.trace.saving import CannotSaveError, save
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.seeds import Seed
+from winnow.trace.seeds import Seed, steering_seed_in
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -54,7 +54,7 @@ def record(
     if isinstance(lines, list) and lines and lines[0].is_opening:
         opening, lines = lines[0], lines[1:]
         topology, seeds = opening.network_of(topology), opening.seeds
-    if isinstance(lines, list) and need_tracing(lines):
+    if steering_seed_in(seeds) or (isinstance(lines, list) and need_tracing(lines)):
         options = replace(options, orders_timers=True)
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
@@ -71,7 +71,7 @@ def record(
         if out and out.is_file():
             _clear_of_doubt(out)
         return replace(summary, trouble=None)
-    if is_by_skipping and is_a_scenario and _can_be_replaced(out):
+    if is_by_skipping and is_a_scenario and can_be_replaced(out):
         # A race may stay away on either clock. A failure that skipping causes never does on that.
         tries = (_again(summary, header, played, options) for _ in range(_RUNS_TO_SETTLE_DOUBT))
         if all(tries):
@@ -84,7 +84,7 @@ def _in_real_time(options: Options) -> Options:
     return replace(options, real_time=True, orders_timers=True)
 
 
-def _can_be_replaced(out: Path | None) -> bool:
+def can_be_replaced(out: Path | None) -> bool:
     """What has gone into a pipe cannot be taken back."""
     return out is None or out.is_file() or not out.exists()
 
@@ -138,7 +138,7 @@ def _record(
 ) -> tuple[Summary, list[Line]]:
     names, played = ScenarioNames(), list[Line]()
     gate = Gate(names.number_of, header.target.check.grace_s)
-    may_begin_anew = _can_be_replaced(out)
+    may_begin_anew = can_be_replaced(out)
     with open_run(header, gate, out, options) as run:
         names.testbed = run.testbed
         gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)

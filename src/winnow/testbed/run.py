@@ -178,6 +178,7 @@ class Run:
     def apply(self, number: int, line: Line) -> None:
         """Applies one input and records it. Its replicas must be given by number."""
         testbed, recording = self.testbed, self.testbed.recording
+        testbed.exchange.end_waiting()  # no input overtakes what was sent before it
         master, leaders = testbed.network.leading_replica(), tuple(testbed.leaders.items())
         testbed.poller.tick()
         time_us = testbed.exchange.now_us
@@ -191,6 +192,7 @@ class Run:
             port.forget_what_was_read()
         changed = inputs.act(testbed, line)
         testbed.exchange.send_from_switches(position)
+        testbed.exchange.end_waiting()  # and its reports are on their way before the next one
         if changed:
             self._unheard.note_input(line, position)
         testbed.quiet.restart()

@@ -30,6 +30,7 @@ from winnow.testbed.processes.member import CommandContext, Member
 from winnow.testbed.processes.process import Process
 from winnow.testbed.system.poller import Stalls
 from winnow.testbed.verdict.referee import Referee
+from winnow.testbed.wire.turns import Turns
 from winnow.trace.commands import CommandFate, add_fates, fate_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import Target
@@ -102,7 +103,8 @@ class Testbed(Deployment):
     def _iterate(self, longest_s: float) -> None:
         poller = self.poller
         poller.is_starting_up = not self.health.has_started
-        if self.tend():
+        turns = self.exchange.turns
+        if self.tend() or (turns and turns.are_any_waiting):
             self.stir()
         began_s, skipped_s, was_still = poller.now_s, poller.skipped_s, self.is_still
         ready = self._wait(longest_s)
@@ -124,11 +126,27 @@ class Testbed(Deployment):
             self.tend()
             self.recording.check_for_flood()
             self.stir()
+        if turns:
+            self._take_turn(turns)
         if self.is_still:
             self.health.note_still()
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self.steering.set_speeds(self.is_still)
+
+    def _take_turn(self, turns: Turns) -> None:
+        """Delivers what is due in a steered run. Once nothing is left, it starts the processes that
+        were waiting for others, so that those all start together.
+        """
+        turns.has_started = self.health.has_started
+        has_sent = self.exchange.send_on(turns.due(self.is_still, self.now_s))
+        after_s = 0.0 if self.is_still and turns.is_at_rest else turns.patience_s
+        if self.supervisor.start_the_due(self.now_s, after_s) or has_sent:
+            turns.is_at_rest = False
+            self.tend()
+            self.stir()
+        elif turns.are_any_waiting:
+            self.stir()
 
     def _wait(self, longest_s: float) -> list[tuple[int, int]]:
         """Returns the sockets that are ready.
@@ -159,8 +177,12 @@ class Testbed(Deployment):
         If the controller is asleep, its clock is moved on, so that takes no real time. Returns
         whether the controller is idle.
         """
+        turns = self.exchange.turns
+        is_gathering = turns is not None and turns.gathers_until_s > self.now_s
+        if turns and is_gathering:
+            longest_s = min(longest_s, turns.gathers_until_s - self.now_s)
         self._stride = self._strides.choose(longest_s, self.is_still)
-        if self.clock.pass_time(*self._stride, may_skip=self.is_still):
+        if self.clock.pass_time(*self._stride, may_skip=self.is_still or is_gathering):
             self._asleep_at_s = self.now_s
             self.spin_watch.note_asleep()
             return True
@@ -205,7 +227,7 @@ class Testbed(Deployment):
         order in which a replica reads them does not depend on when it gets a core.
         """
         now_s, network = self.poller.now_s, self.network
-        self.supervisor.tend(now_s)
+        self.supervisor.tend(now_s, starts_the_due=not self.exchange.turns)
         for port in self.control_ports:
             port.dial(now_s)
         if network.next_expiry_s <= now_s:

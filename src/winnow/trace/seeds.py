@@ -4,6 +4,10 @@ Python draws a hash seed at each start, which decides the order in which it iter
 bug may strike under one seed and never under another. So Winnow draws the seeds itself and records
 them. A minimized result names a seed only if its bug needs it, and every replay draws the others
 afresh.
+
+One seed is Winnow's own. A run that has it is *steered*: it decides the order of deliveries
+(testbed/wire/turns.py) and seeds the runtimes' generators (testbed/clock/native/entropy.c). It is
+never drawn afresh, so a replay that does not name it is not steered at all.
 """
 
 import random
@@ -13,6 +17,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 RUNTIMES_SEEDS = ("PYTHONHASHSEED",)
+STEERING = "WINNOW_STEERING"
 
 VariableName = Annotated[str, Meta(pattern=r"^[A-Za-z_]\w*$")]
 _SEEDS = range(1, 2**31)  # fits a signed 32-bit integer; to some runtimes 0 means "no seed"
@@ -40,12 +45,18 @@ def with_the_rest_drawn(
 ) -> tuple[Seed, ...]:
     """Returns a random seed for each of the environment variables in `names`.
 
-    One that is given in `named` is kept, and each other gets `count` newly drawn values.
+    One that is given in `named` is kept, and each other gets `count` newly drawn values. A seed for
+    steering is kept too.
     """
     given = {seed.name: seed for seed in named}
     return tuple(
-        given.get(name) or Seed(name, tuple(chance.choices(_SEEDS, k=count))) for name in names
+        given.get(name) or Seed(name, tuple(chance.choices(_SEEDS, k=count)))
+        for name in dict.fromkeys((*names, *given.keys() & {STEERING}))
     )
+
+
+def steering_seed_in(seeds: Iterable[Seed]) -> int | None:
+    return next((seed.values[0] for seed in seeds if seed.name == STEERING), None)
 
 
 def simpler_seeds(seeds: tuple[Seed, ...]) -> Iterator[tuple[Seed, ...]]:

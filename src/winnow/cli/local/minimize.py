@@ -251,6 +251,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "rate": certificate.rate,
         "skipping_rate": certificate.skipping_rate,
         "round_rate": certificate.round_rate,
+        "unsteered_rate": certificate.unsteered_rate,
         "is_random": certificate.is_random,
         "mistake": certificate.mistake,
         "diagnosis": certificate.diagnosis,

@@ -17,6 +17,8 @@ import struct
 import subprocess
 import tempfile
 import time
+import zlib
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from functools import cache
@@ -60,7 +62,9 @@ class SkippingClock:
     real time, and `obstacle` says why.
     """
 
-    def __init__(self, poller: Poller) -> None:
+    def __init__(self, poller: Poller, steering_seed: int | None = None) -> None:
+        """With a `steering_seed`, the target's random generators are seeded from that."""
+        self._steering_seed, self._lives = steering_seed, Counter[Hashable]()
         self._poller = poller
         self._timekeeper: subprocess.Popen[bytes] | None = None
         self._socket, self._far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -156,7 +160,7 @@ class SkippingClock:
     @property
     def _mode(self) -> str:
         mode = "pace" if self._is_real_time else "skip"
-        return f"{mode}+files" if self._notes_files else mode
+        return mode + "+files" * self._notes_files + "+seeds" * (self._steering_seed is not None)
 
     @property
     def has_misled(self) -> bool:
@@ -262,10 +266,18 @@ class SkippingClock:
             self._poller.keep_up()
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
-                is_adopted = self._ask(kind, pid, self._pace_of(owner), is_targets, 0, 0)
+                seed = self._seed_of_next_life(owner) if is_targets else 0
+                is_adopted = self._ask(kind, pid, self._pace_of(owner), is_targets, seed, 0)
                 self.has_untraced_commands |= not is_adopted
                 its_input.send(bytes([is_adopted]))
                 self.has_signalled = True
+
+    def _seed_of_next_life(self, owner: Hashable) -> int:
+        if self._steering_seed is None:
+            return 0
+        self._lives[owner] += 1
+        name = zlib.crc32(str(owner).encode())
+        return hash((self._steering_seed, name, self._lives[owner])) | 1
 
     def _pace_of(self, owner: Hashable) -> int:
         return self._paces.setdefault(owner, len(self._paces))

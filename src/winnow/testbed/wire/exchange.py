@@ -2,6 +2,7 @@
 policy, which enforces the scenario's order of events, whether to deliver it, hold it or lose it.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -12,6 +13,7 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.system.poller import Poller
 from winnow.testbed.wire.conditions import Conditions, InTransit
 from winnow.testbed.wire.quiet import Quiet
+from winnow.testbed.wire.turns import Delivery, Turns
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Message, Node, Outcome, StateChange
 
 _DELIVERED, _HELD, _LOST = Fate.DELIVERED, Fate.HELD, Fate.LOST
@@ -26,6 +28,7 @@ class Exchange:
     quiet: Quiet
     policy: Policy
     controller: str  # the name of the process that speaks OpenFlow
+    turns: Turns | None = None  # only in a steered run
     records: ClassVar[bool] = True
 
     def __post_init__(self) -> None:
@@ -62,13 +65,30 @@ class Exchange:
             cause = self.latest_at(channel.source, route.sender if route else self.controller)
         if self.conditions.are_any and self.conditions.delays(channel):
             self.conditions.detain(channel, InTransit(self.poller.now_s, data, cause, label))
+        elif self.turns:
+            self._queue(channel, InTransit(self.poller.now_s, data, cause, label))
         else:
             self._offer(channel, data, cause, label)
 
     def take_arrivals(self) -> None:
         """Sends on the messages that a slow channel or a partition has delayed until now."""
         for channel, message in self.conditions.arrivals(self.poller.now_s):
+            self._queue(channel, message)
+
+    def _queue(self, channel: Channel, message: InTransit) -> None:
+        if not (self.turns and self.turns.admit(channel, message, self.poller.now_s)):
             self._offer(channel, message.data, message.cause, message.label)
+
+    def send_on(self, deliveries: Iterable[Delivery]) -> bool:
+        """Sends on messages that have waited for their turn. Returns whether there were any."""
+        position = self.recording.next_position
+        for channel, message in deliveries:
+            self._offer(channel, message.data, message.cause, message.label)
+        return self.recording.next_position > position
+
+    def end_waiting(self) -> None:
+        if self.turns:
+            self.send_on(self.turns.all())
 
     def _offer(self, channel: Channel, data: bytes, cause: int, label: str) -> None:
         """Records a message, and then delivers it, holds it back or loses it, as the scenario and
@@ -142,6 +162,8 @@ class Exchange:
         self.policy.state_changed(self.recording.add(change), change)
 
     def close(self, channel: Channel) -> None:
+        if self.turns:
+            self.send_on(self.turns.all_of(channel))  # with no turns, these would have arrived
         self.hand_to_switches(self.reordering.end_batch((channel.dest, ~channel.source)))
         channel.is_open = False
         self.conditions.closed(channel)

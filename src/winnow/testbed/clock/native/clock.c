@@ -76,7 +76,7 @@ static double speed_of(int pace)
 }
 
 /* What a process with this pace reads on one of its clocks just now. */
-static int64_t reading_of(int pace, clockid_t clock)
+int64_t reading_of(int pace, clockid_t clock)
 {
     const volatile struct pace *own = &shared->paces[pace], *used = pace_of(shared, own, clock);
     int64_t ns = used->version ? own_time_ns(used, now_ns()) + shared->offsets_ns[clock % CLOCK_COUNT]

@@ -34,7 +34,8 @@ static struct made_socket {
     ino_t inode; /* the descriptor may be closed, and its number used again */
     int64_t outside_since_ns;
     enum kind { UNSEEN, LISTENER, OTHER, TIMED } kind; /* a TIMED one is listed a second time */
-    int pace, port; /* of a listener */
+    int pace, port; /* the second only of a listener */
+    bool is_harmless; /* it was last judged to need no real time */
 } *sockets;
 static int socket_count;
 /* An epoll that is never waited on. The kernel takes a socket out of it once the last descriptor
@@ -335,14 +336,20 @@ bool does_a_socket_need_real_time(void)
 {
     bool is_needed = false;
     int kept = 0;
+    /* A socket changes only when its maker runs, or a child that has the same pace. */
+    bool has_run[PACE_COUNT] = {0};
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        has_run[thread->pace] |= !thread->group->has_known_listeners;
     for (struct made_socket *made = sockets; made < sockets + socket_count; made++) {
-        if (is_still_listening(made)) {
+        bool is_as_it_was = made->kind == OTHER && made->is_harmless && !has_run[made->pace];
+        if (is_as_it_was || is_still_listening(made)) {
             sockets[kept++] = *made;
             continue;
         }
         int copy = borrow_socket(made);
         enum verdict verdict = judge(made, copy);
         close(copy);
+        made->is_harmless = verdict == TO_BE_WATCHED;
         is_needed |= verdict == OUTSIDE || verdict == AWAITS_THE_KERNEL;
         if (verdict != OUTSIDE)
             made->outside_since_ns = NEVER;

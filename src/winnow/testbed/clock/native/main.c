@@ -6,7 +6,8 @@
  *     timekeeper watch REAPER             keeps no time, and only reports deaths (see watching.c)
  *
  * MODE is "skip", or "pace" for a run in which nothing will be skipped. With "+files" after it, the
- * files that the run opens are listed. CLOCK_FILE is empty unless the run has images (see clock.c).
+ * files that the run opens are listed, and with "+seeds" its generators are steered (see entropy.c).
+ * CLOCK_FILE is empty unless the run has images (see clock.c).
  *
  * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
  * So the clock cannot run away while Winnow is busy, frozen or gone.
@@ -44,7 +45,7 @@ struct request {
         HAS_LEFT_OUT_A_PROGRAM, BEGIN_A_BUILDS_START, END_A_BUILDS_START,
     } kind;
     int process, pace, percent; /* if no time is to pass. To ADOPT, the last is `is_targets` */
-    int64_t longest_ns;         /* on the controller's clock; or the shift of the time of day */
+    int64_t longest_ns;         /* on the controller's clock; or the shift of the day, or a seed */
     int64_t longest_real_ns;
     int64_t has_signalled; /* Winnow has sent some process a signal since its last request */
 };
@@ -57,7 +58,7 @@ struct answer {
     char why_not_skipping[sizeof why_not_skipping];
 };
 
-bool may_skip, notes_files, has_helped;
+bool may_skip, notes_files, is_steered, has_helped;
 
 static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
 static int stops;           /* readable when some thread has stopped */
@@ -269,7 +270,8 @@ static int serve(void)
             answer.is_yes = take_refused_write(request.pace % PACE_COUNT);
         else if (request.kind == ADOPT || request.kind == ADOPT_AND_FLUSH_LINES)
             answer.is_yes = adopt(request.process, request.pace % PACE_COUNT,
-                                  request.kind == ADOPT_AND_FLUSH_LINES, request.percent);
+                                  request.kind == ADOPT_AND_FLUSH_LINES, request.percent,
+                                  request.longest_ns);
         else
             answer.is_yes = pass_time(request, answer.opened_listeners);
         answer.lead_ns = *lead_ns;
@@ -289,6 +291,7 @@ int main(int count, char **words)
 {
     may_skip = count >= 3 && strstr(words[2], "skip");
     notes_files = count >= 3 && strstr(words[2], "+files");
+    is_steered = count >= 3 && strstr(words[2], "+seeds");
     if (count >= 8 && !strcmp(words[1], "serve")) {
         winnows = atoi(words[3]);
         stand_in_path = words[4];

@@ -100,6 +100,19 @@ static bool look_at(struct thread *thread)
     return true;
 }
 
+static bool is_any_napping(void)
+{
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
+        long number;
+        if (!thread->may_be_napping || thread->is_paused)
+            continue;
+        if (!read_call(thread, &number, (unsigned[2]){0}) || is_a_sleep(number))
+            return true;
+        thread->may_be_napping = false;
+    }
+    return false;
+}
+
 /* Most looks end here. It goes through the suspects, or else the threads whose beds are not known:
  * a close look at one of those costs eight times as much, and is wasted if another is awake. */
 static bool is_any_plainly_awake(bool of_the_suspects)
@@ -146,7 +159,7 @@ static bool are_asleep(bool those_that_have_run)
  * `has_news` is asked last whether a stop has been announced, or Winnow has something to read. */
 bool are_all_asleep(bool (*has_news)(void))
 {
-    if (is_any_plainly_awake(true) || is_any_plainly_awake(false))
+    if (is_any_plainly_awake(true) || is_any_napping() || is_any_plainly_awake(false))
         return false;
     stir_readers();
     int64_t before_ns = read_cpu_clocks();

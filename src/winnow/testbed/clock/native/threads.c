@@ -84,6 +84,7 @@ static struct thread *add(pid_t id)
     thread->pace = parent ? parent->pace : 0;
     thread->flushes_lines = parent && parent->flushes_lines;
     thread->is_targets = parent && parent->is_targets;
+    thread->seed = parent ? parent->seed : 0;
     thread->group = join_group(thread->process);
     note_awake(thread);
     thread->stat_file = open_threads_file(id, "stat");
@@ -109,7 +110,7 @@ static void forget(pid_t id)
 }
 
 /* All that it starts is traced too. If the timekeeper ends, the kernel kills them all. */
-bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets)
+bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets, uint64_t seed)
 {
     long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
                    PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
@@ -122,6 +123,7 @@ bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets)
     reaper->pace = pace;
     reaper->flushes_lines = flushes_lines;
     reaper->is_targets = is_targets;
+    reaper->seed = seed;
     reaper->is_reaper = true;
     return true;
 }
@@ -144,6 +146,7 @@ static void begin_call(struct thread *thread)
     long result;
     if (thread->hand_over_step || ptrace(PTRACE_GETREGS, thread->id, 0, &call))
         return;
+    thread->may_be_napping = false;
     note_opened_file(thread, &call);
     if (thread->bed.is_private && may_wait_on_a_shared_futex(&call))
         thread->bed = (struct bed){0}; /* the kernel's function is the same for both kinds */
@@ -202,7 +205,8 @@ static void begin_call(struct thread *thread)
     default:
         if (find_naming_call(&call))
             thread->has_result_to_see = true;
-        else if (answer_clock_call(thread, &call, &result) || answer_timer_call(thread, &call, &result)) {
+        else if (answer_clock_call(thread, &call, &result) || answer_timer_call(thread, &call, &result) ||
+                 answer_entropy_call(thread, &call, &result)) {
             call.orig_rax = -1; /* the kernel then passes the call over, and returns rax */
             call.rax = result;
             ptrace(PTRACE_SETREGS, thread->id, 0, &call);
@@ -266,10 +270,11 @@ static void serve_stop(pid_t id, int signal, int event)
         renewed->pace = before.pace;
         renewed->flushes_lines = before.flushes_lines;
         renewed->is_targets = before.is_targets;
+        renewed->seed = before.seed;
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;
-        renewed->group->detours = 0;
+        renewed->group->detours = renewed->group->go_seeding = 0;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
          * It may also have come and gone already, and is then no longer ours to wait for. */
@@ -286,6 +291,10 @@ static void serve_stop(pid_t id, int signal, int event)
     is_ending = false;
     bool is_at_a_call = signal == (SIGTRAP | 0x80);
     note_awake(thread);
+    if (answer_go_seeding(thread, event ? 0 : signal)) {
+        ptrace(thread->is_to_step ? PTRACE_SINGLESTEP : PTRACE_CONT, id, 0, 0);
+        return;
+    }
     may_have_signalled |= thread->is_paused; /* its parent is told that it goes on */
     if (thread->is_socket_timing_out)
         finish_socket_wait(thread);

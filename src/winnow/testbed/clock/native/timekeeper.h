@@ -97,6 +97,7 @@ struct group {
     bool has_known_listeners;         /* it has not run since they were last found to be open */
     long shared_clock, detours;       /* their addresses in it, or 0 until it has made an exec */
     unsigned detour_count;
+    long go_seeding, go_seeding_code; /* a breakpoint's address, or 0, and the word that was there */
 };
 
 struct thread {
@@ -119,6 +120,8 @@ struct thread {
     int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
     bool flushes_lines; /* see line_buffering.c. A child inherits this too */
     bool is_targets;    /* of one of the target's processes, not of an input's or another command */
+    uint64_t seed;      /* of its random streams, or 0 if it has none. See entropy.c */
+    bool is_to_step;    /* past a breakpoint. See go_seeds.c */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
@@ -127,6 +130,8 @@ struct thread {
     int64_t deadline_ns;
     int deadline_pace; /* the thread's own, or 0 if it waits for a time of day */
     enum { NOT_WAITING, WAITING, TIMING_OUT, INTERRUPTED } wait;
+    bool may_be_napping; /* in a sleep so short that it is left to the kernel. See waits.c */
+    int naps_in_a_row;
 
     /* A call that blocks on a socket with a timeout of its own. See socket_timeouts.c. */
     long socket_call;
@@ -151,7 +156,7 @@ struct thread {
 };
 
 /* main.c: what the run is traced for, beside the paces of its clocks. */
-extern bool may_skip, notes_files;
+extern bool may_skip, notes_files, is_steered;
 extern bool has_helped; /* as by flushing lines, so the run would end otherwise if not traced */
 
 /* clock.c: the time. Every deadline is a reading of now_ns(). */
@@ -172,6 +177,7 @@ int64_t now_ns(void);
 int64_t cpu_time_ns(pid_t process);
 bool is_skipping_clock(clockid_t clock);
 int64_t shared_length_ns(int pace, int64_t own_ns);
+int64_t reading_of(int pace, clockid_t clock);
 int64_t deadline_at(int pace, clockid_t clock, int64_t reading_ns);
 int64_t own_length_ns(int pace, int64_t shared_ns);
 void set_speed(int pace, int percent);
@@ -201,6 +207,14 @@ bool trap_counter(void);
 bool is_catching_faults(pid_t id);
 bool answer_counter(struct thread *thread);
 
+/* entropy.c */
+int64_t steered_seed(const struct thread *thread, int64_t given);
+bool answer_entropy_call(struct thread *thread, registers *call, long *result);
+
+/* go_seeds.c */
+void watch_go_seeds(struct thread *thread);
+bool answer_go_seeding(struct thread *thread, int signal);
+
 /* threads.c */
 extern struct thread *threads;
 extern int thread_count;
@@ -208,7 +222,7 @@ extern struct group *groups;
 struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
-bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets);
+bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets, uint64_t seed);
 bool serve_stops(pid_t first);
 
 /* sleep.c */
@@ -236,6 +250,7 @@ extern const struct waiting_call waiting_calls[];
 extern const size_t waiting_call_count;
 extern int64_t waits_begun;
 extern bool has_own_filter; /* some process of the run has installed a seccomp filter */
+bool is_a_sleep(long number);
 bool may_wait_on_a_shared_futex(registers *call);
 bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);

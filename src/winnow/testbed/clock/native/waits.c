@@ -20,6 +20,8 @@
 #define ERESTARTNOHAND 514
 #define ERESTART_RESTARTBLOCK 516
 
+#define LONGEST_NAP_NS 100000
+#define MOST_NAPS 64
 #define RED_ZONE_BYTES 128 /* below the stack pointer, where a function may keep its own data */
 
 const struct waiting_call waiting_calls[] = {
@@ -88,7 +90,23 @@ static bool is_absolute(const struct waiting_call *kind, registers *call, clocki
     return false;
 }
 
-/* NEVER for a call that is best left to the kernel: one that does not wait, or is malformed. */
+bool is_a_sleep(long number)
+{
+    return number == SYS_nanosleep || number == SYS_clock_nanosleep;
+}
+
+/* Whenever a Go program wakes, its runtime sleeps for 20 µs a few times. To skip such a *nap* takes
+ * longer than to let it pass, so the thread counts as at work. But one that naps all the time is
+ * only polling, and must count as asleep. */
+static bool begins_a_nap(struct thread *thread, long number, int64_t timeout_ns)
+{
+    bool is_short = is_a_sleep(number) && timeout_ns <= LONGEST_NAP_NS;
+    thread->naps_in_a_row = is_short ? earlier(thread->naps_in_a_row, MOST_NAPS) + 1 : 0;
+    return thread->may_be_napping = is_short && thread->naps_in_a_row <= MOST_NAPS &&
+                                    !shared->paces[thread->pace].gain_percent;
+}
+
+/* NEVER for a call that is best left to the kernel: one that hardly waits, or is malformed. */
 static int64_t deadline_of(struct thread *thread, const struct waiting_call *kind, registers *call)
 {
     long timeout = *argument(call, kind->timeout_argument);
@@ -97,6 +115,8 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
     clockid_t clock;
     bool is_a_time = is_absolute(kind, call, &clock);
     if (timeout_ns <= 0 || !is_skipping_clock(clock))
+        return NEVER;
+    if (!is_a_time && begins_a_nap(thread, kind->number, timeout_ns))
         return NEVER;
     if (*why_not_skipping && !has_changed_a_pace && !(is_a_time && *lead_ns))
         return NEVER; /* the kernel's count is now the same as ours */
@@ -114,11 +134,6 @@ static bool is_the_same_call(struct thread *thread, registers *call)
 bool has_own_filter;
 int64_t waits_begun;
 static int64_t earliest_ns; /* of all the waits' deadlines, or 0 if that must be found anew */
-
-static bool is_a_sleep(long number)
-{
-    return number == SYS_nanosleep || number == SYS_clock_nanosleep;
-}
 
 /* A sleep cannot do without a timeout, so it becomes a pause. But a program's own seccomp filter
  * may forbid that call. The sleep then stays, with a distant time that is put below the stack. */
