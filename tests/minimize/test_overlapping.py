@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import ANOTHER, Bug, Run
+from winnow.minimize.candidates import Candidates
 from winnow.minimize.entries import Started
 from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.outline import Outline
@@ -64,3 +65,18 @@ def test_what_an_overlapped_replay_has_met_by_itself_is_no_finding() -> None:
     miss = Attempt("missed", "", violation=ANOTHER)
     assert SearchLedger().is_new_finding(miss)
     assert not SearchLedger().is_new_finding(miss, was_overlapped=True)
+
+
+def test_a_short_cut_of_an_overlapped_trace_is_in_the_recorded_order_again() -> None:
+    candidates = Candidates(LongBug(600, (CAUSE,)).outline())
+    whole = candidates.overlapped(candidates.whole)
+    cuts = (replace(whole, inputs=whole.inputs[-count:]) for count in (33, 32))
+    assert [candidates.tidied(each).overlaps for each in cuts] == [True, False]
+
+
+def test_a_result_along_the_way_is_never_overlapped() -> None:
+    """One has few orderings, and a later result may not have more than an earlier one."""
+    run = Run(LongBug(600, (frozenset(range(7, 600, 75)),), slowness=4.0), seed=1, slots=1)
+    run.until()
+    batches = [each.subsequence for each in run.log if type(each) is Started and each.in_batch]
+    assert batches and not any(each.overlaps for each in batches)

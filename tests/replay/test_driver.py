@@ -17,6 +17,7 @@ from bench.corpus import Case, kestrel, make_case
 from bench.corpus.trials import with_the_handshake_held
 from tests.testbed.toys import LINK_DOWN, toy
 from winnow import api
+from winnow.minimize.certificate import audit_log
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
@@ -78,10 +79,12 @@ def sure_trigger(bug: str, topology: Topology) -> list[Line]:
     return with_the_handshake_held(lines) if bug == "half-handshake" else lines
 
 
-def unspoilt(replayer: Replayer, subsequence: Subsequence | None = None) -> Attempt:
+def unspoilt(
+    replayer: Replayer, subsequence: Subsequence | None = None, log: Path | None = None
+) -> Attempt:
     """Replaces a replay that a shortage of CPU has kept from a verdict, as a search does."""
     for _ in range(10):
-        attempt = replayer.attempt(subsequence)
+        attempt = replayer.attempt(subsequence, log)
         if not (attempt.is_spoilt and attempt.was_starved):
             return attempt
     pytest.fail(f"ten replays in a row were spoilt, such as: {attempt.reason}")
@@ -232,3 +235,28 @@ def test_a_violation_before_the_first_input_is_no_hit_of_the_inputs() -> None:
     trace = api.record(toy(MODE="resign"), "ring:4", [LINK_DOWN])
     attempt = Replayer(trace, toy(MODE="masterless")).attempt()
     assert attempt.outcome == "inconclusive"
+
+
+def test_an_overlapped_replay_hits_only_once_its_layers_are_in(tmp_path: Path) -> None:
+    topology, path, log = load_topology("leaf-spine:16"), tmp_path / "bug", tmp_path / "log"
+    cause = sure_trigger("assumed-master", topology)
+    rebooted = {line.switch for line in cause}
+    links = [it for it in topology.links if rebooted.isdisjoint((it.a, it.b))][:4]
+    flaps = [Line(do, a=it.a, b=it.b) for it in links for do in ("link-down", "link-up")]
+    noise = [each for line in flaps for each in (line, SETTLE)]
+    rest = replace(SETTLE, wait_s=3.0)
+    record(kestrel(["assumed-master"]), topology, [*noise, rest, *cause], path)
+    trace = read_trace(path)
+    replayer = Replayer(trace)
+    whole = Subsequence(replayer.planner.numbers, overlaps=True)
+
+    assert any(cue.is_moved for cue in replayer.planner.plan(whole).cues)
+    hit = unspoilt(replayer, whole, log)
+    assert hit.outcome == "reproduced"
+    audit_log(trace, whole, hit, log.read_bytes())
+
+    plan = replayer.planner.plan(whole)
+    all_moved = replace(plan, cues=tuple(replace(cue, is_moved=True) for cue in plan.cues))
+    with patch.object(replayer.planner, "plan", return_value=all_moved):
+        astray = unspoilt(replayer, whole)
+    assert (astray.outcome, astray.violation is None) == ("missed", False)
