@@ -8,7 +8,7 @@ from bench.minimizing.slices import smallest_guess
 from tests.fabric.messages import flow_mod, match
 from tests.report.examples import trace_of
 from winnow.minimize.outline import outline_of
-from winnow.minimize.passes.guessing import wider_slices
+from winnow.minimize.passes.guessing import first_guesses, wider_slices
 from winnow.minimize.workbench import Workbench
 from winnow.replay.derive.absent import addresses_of
 from winnow.trace.events import NO_CAUSE, Fate, Input, Message, Record, Settle, Trace
@@ -86,3 +86,14 @@ def test_a_far_cause_that_is_tied_to_the_harm_is_guessed_on_a_small_network(case
     bug = hard_bug(case, seed=1)
     inputs, switches = smallest_guess(bug.outline(), bug.cause.needed)
     assert inputs < bug.inputs / 3 and switches < 240
+
+
+def test_a_fault_that_lasted_long_is_guessed_and_keeps_its_time() -> None:
+    """Its timer ran long before the end, so the waits for the last inputs do not cover it."""
+    trace = long_trace({10: Line("link-down", a=40, b=41), 90: Line("link-up", a=40, b=41)})
+    records = [replace(each, time_us=100_000 * each.time_us) for each in trace.records]
+    slow = replace(trace, records=records, summary=replace(trace.summary, seconds=62.0))
+    bench = Workbench(outline_of(slow), shrinks_topology=False)
+    guesses = (it for it in first_guesses(bench, bench.lead) if {10, 90} <= set(it.inputs))
+    waits_s = (sum(gap.seconds for gap in it.gaps if 10 < gap.before <= 90) for it in guesses)
+    assert max(waits_s) >= 2 * bench.outline.grace_s

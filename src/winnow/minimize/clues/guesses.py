@@ -10,7 +10,7 @@ to all else that it touched, for the inputs before it:
     h3 moves to port 7:2       switch 7             h3, both of its ports, the switch that it left
     switch 4 reboots           switch 4, h3's last  its burst, its kind
 
-An input is also suspect by itself if it is recent, is of a rare kind, or is a fault still in force.
+An input is also suspect by itself if it is recent or of a rare kind, and a fault if it lasted long.
 """
 
 import re
@@ -104,11 +104,14 @@ def _by_time_and_kind(steps: list[OutlinedInput]) -> list[float]:
     last = steps[-1]
     commonness = Counter(step.kind for step in steps)
     undone = {step.failure for step in steps}
+    began_s: dict[int | None, float] = {step.number: step.at_s for step in steps}
+    lasted_s = [step.at_s - began_s.get(step.failure, step.at_s) for step in steps]
     # Each clue is expected to explain so many inputs, and shares that out by these weights.
     clues = [
         (2.5, [float(step.burst == last.burst) for step in steps]),
         (0.8, [1 / (1 + last.burst - step.burst) ** 1.5 for step in steps]),
         (0.5, [float(_is_lasting(step) and step.number not in undone) for step in steps]),
+        (0.2, [seconds**2 for seconds in lasted_s]),
         (0.1, [float(step.burst == 0) for step in steps]),
         (0.3, [1 / commonness[step.kind] for step in steps]),
     ]

@@ -19,6 +19,7 @@ _SHORTEST_GAP_S = 0.05
 # On a busier machine, inputs take longer than they did in the recording. So a gap that replaces
 # them is this many times as long, and is shortened later.
 _SLACK = 2.0
+_LONG_FAULTS = 2
 # Replays of fewer inputs than this say little of what an input costs.
 _INPUTS_TO_TIME = 16
 # A trace whose inputs took this long repays a second of planning, and further workers.
@@ -39,6 +40,12 @@ class Pacing:
         # Until replays tell better, an input is taken to cost half of what a burst of them did.
         self._timed_inputs = _INPUTS_TO_TIME
         self._timed_s = self._timed_inputs * self.end_s / max(1, len(began_s)) / 2
+        self._long_ends = {
+            each.number: each
+            for each in outline.inputs
+            if each.failure in self.inputs
+            if each.at_s - self.inputs[each.failure].at_s >= self.last_timer_s / 2
+        }
         self._steps_of = lru_cache(maxsize=4)(self._find_steps)
 
     @property
@@ -72,8 +79,9 @@ class Pacing:
         """Returns waits that keep the `kept` inputs as far apart as they were among the inputs of
         `lead`.
 
-        The waits add up to `total_s` at most. The latest are served first, since most timers that
-        matter are still running shortly before the end.
+        There is `total_s` for the last waits, since most timers that matter are still running
+        shortly before the end. The others run while a fault is in force, so there is as much again
+        for the waits within each of a few long faults.
         """
         old_gaps_s, ends = {gap.before: gap.seconds for gap in lead.gaps}, {*kept, END}
         wanted_s, last_kept, old_s, elapsed_s = {}, None, 0.0, 0.0
@@ -85,12 +93,18 @@ class Pacing:
                 filler_s = min(elapsed_s, recorded_s) if previous != last_kept else 0.0
                 wanted_s[number] = max(old_s, filler_s)
                 last_kept, old_s, elapsed_s = number, 0.0, 0.0
-        gaps = []
-        for number, seconds in reversed(wanted_s.items()):
-            if min(seconds, total_s) >= _SHORTEST_GAP_S:
-                gaps.append(Gap(number, round(min(seconds, total_s), 2)))
-                total_s -= seconds
-        return tuple(sorted(gaps, key=lambda gap: gap.before))
+        granted_s = _latest_first(wanted_s, total_s)
+        for failure, recovery in self._long_faults(kept):
+            during_s = {at: it for at, it in wanted_s.items() if failure < at <= recovery}
+            for number, seconds in _latest_first(during_s, total_s).items():
+                granted_s[number] = max(granted_s.get(number, 0.0), seconds)
+        return tuple(Gap(*each) for each in sorted(granted_s.items()))
+
+    def _long_faults(self, kept: Sequence[int]) -> list[tuple[int, int]]:
+        """The most suspect faults that lasted long enough for a timer, with their recoveries."""
+        ends = [each for each in map(self._long_ends.get, kept) if each and each.failure in kept]
+        ends.sort(key=lambda each: each.suspicion, reverse=True)
+        return [(it.failure, it.number) for it in ends[:_LONG_FAULTS] if it.failure is not None]
 
     @staticmethod
     def own_gaps(lead: Subsequence, kept: Sequence[int]) -> tuple[Gap, ...]:
@@ -120,6 +134,15 @@ class Pacing:
             return wait_s
         until_s = min(self._at_s(number), self._settled_s[self.inputs[previous].burst] + wait_s)
         return max(0.0, until_s - self._at_s(previous))
+
+
+def _latest_first(wanted_s: dict[int, float], total_s: float) -> dict[int, float]:
+    granted_s = {}
+    for number, seconds in reversed(wanted_s.items()):
+        if min(seconds, total_s) >= _SHORTEST_GAP_S:
+            granted_s[number] = round(min(seconds, total_s), 2)
+            total_s -= seconds
+    return granted_s
 
 
 def with_time_at_the_end(subsequence: Subsequence, seconds: float) -> Subsequence:
