@@ -20,8 +20,13 @@ from winnow.trace.scenarios.lines import Line
 
 @pytest.fixture(scope="module")
 def results(tmp_path_factory: pytest.TempPathFactory) -> list[Trace]:
-    """Two true results of one controller, with one input each: link 1-2 fails, or link 1-4."""
-    folder = tmp_path_factory.mktemp("results")
+    """Two true results that only their logs tell apart. A search may end in either style."""
+    pairs = (two_results(tmp_path_factory.mktemp("results")) for _ in range(10))
+    return next(it for it in pairs if len({verify_trace(each).subsequence for each in it}) == 1)
+
+
+def two_results(folder: Path) -> list[Trace]:
+    """They are of one controller, with one input each: link 1-2 fails, or link 1-4."""
     target, made = make_target(folder / "toy", "def react(switch):\n    assert switch != 1"), []
     for end in (2, 4):
         scenario, trace, out = (folder / f"{end}.{kind}" for kind in ("jsonl", "trace", "result"))
