@@ -104,7 +104,8 @@ class Deployment:
         self.full_disks = FullDisks(self.clock, target.check)
         self._build_machines(workspace)
         if self.evidence:
-            self.evidence.machines = self.machines
+            # Routers have their switches' numbers, so some machines run nothing.
+            self.evidence.machines = [each for each in self.machines if each.members]
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
         self.unconnected: set[tuple[int, int]] = set()  # those that a steered start has yet to make

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tests.minimize.toy import winnow
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.wording import sentence_of
 from winnow.fuzz.campaign import fuzz
@@ -63,6 +64,17 @@ def test_a_shipped_fabric_passes_its_check(name: str, topology: str) -> None:
     assert checkup.is_ok, checkup
     assert checkup.violation_after_faults is None
     assert {it.port for it in checkup.channels if it.messages and it.is_framed} == {"bgp", "bfd"}
+
+
+def test_a_replay_keeps_the_evidence_of_each_router(tmp_path: Path) -> None:
+    target = bird_with(tmp_path, "[check]\n", '[check]\ncollect = ["ip", "route"]\n')
+    run(tmp_path, target, "ring:3", SETTLE)
+    winnow("replay", tmp_path / "run.trace", "--keep", tmp_path / "keep")
+    machines = sorted((tmp_path / "keep/replay-1").glob("machine-*"))
+    assert [each.name for each in machines] == ["machine-1", "machine-2", "machine-3"]
+    for machine in machines:
+        assert "proto bird" in (machine / "collected.txt").read_text()
+        assert (machine / "state/bird.conf").exists()
 
 
 def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:

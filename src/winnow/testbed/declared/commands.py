@@ -52,7 +52,7 @@ def collect(testbed: Testbed) -> None:
     command, crash = testbed.target.check.collect, testbed.crash
     if not (command and testbed.evidence):
         return
-    for number in range(len(testbed.machines)):
+    for number in (each.number for each in testbed.evidence.machines):
         testbed.crash = None
         process = testbed.run_command(number, command)
         ending = "was stopped by a crash" if testbed.crash else process.ending
