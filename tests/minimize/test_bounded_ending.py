@@ -1,5 +1,6 @@
 """Once a search knows the inputs, it takes few replays and one certificate to end."""
 
+from random import Random
 from statistics import mean
 
 import pytest
@@ -11,7 +12,7 @@ from tests.minimize.test_search import result_of
 from winnow.minimize.entries import ALONE, Ended, Started
 from winnow.minimize.passes import steadying
 from winnow.minimize.search import Limits
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, Subsequence
 
 
 @pytest.fixture(autouse=True)
@@ -76,3 +77,13 @@ def test_one_machine_runs_two_replays_alone_with_time_skipped_and_a_batch_side_b
     run = SkippingRun(planted("dear, sure", 1), 1, limits=Limits(topology=False, is_local=True))
     last = [(it.kind, it.in_batch) for it in ending_of(run) if it.in_batch or it.kind == ALONE]
     assert last == [(ALONE, False)] * 2 + [("", True)] * 5
+
+
+def test_with_many_slots_the_turn_that_checks_each_input_also_measures_the_plainest_form() -> None:
+    bug, whole = Bug(3, (frozenset([0, 1, 2]),)), Subsequence((0, 1, 2))
+    search = Run(bug, seed=1).search
+    search.record(Started(0, whole))
+    search.record(Ended(0, bug.attempt(whole, Random(1))))
+    asked = [ask.subsequence for ask in search.plan(15).start]
+    assert {each.inputs for each in asked} == {(0, 1, 2), (0, 1), (0, 2), (1, 2)}
+    assert asked.count(replace(whole, orderings=())) == 3

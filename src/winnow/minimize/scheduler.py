@@ -28,7 +28,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.entries import ALONE, Started
-from winnow.minimize.evidence.trials import MOST_TRIES, ROUNDS_AS_ONE_MISS, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, ROUNDS_AS_ONE_MISS, Trial
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 
@@ -40,6 +40,8 @@ _WIDTH_OF_LONG_CUTS = 45
 # proposal of the same stage to be started, and for the next stage.
 _CHANCE_FOR_A_PROPOSAL, _CHANCE_FOR_A_STAGE = 0.1, 0.4
 FEW_TRIES = 3
+# A form that may well be the result gets the replays that must come before its batch all at once.
+_CHANCE_TO_MEASURE_AHEAD = 0.4
 _USUAL_SLOTS = 16
 _ROUNDS_AS_LONG_AS_A_REPLAY = 6
 
@@ -102,6 +104,13 @@ class ReplayScheduler:
         self._asked: Counter[Trial] = Counter()
         self._trials: dict[tuple[Subsequence, bool], Trial] = {}
         self._open: set[Trial] = set()
+        self._measured_ahead: set[Trial] = set()
+        self.is_wide = slots >= NEEDED_WIDTH
+        # With many slots, a few wasted replays cost less than a turn of waiting. That holds while
+        # they are short, and while one replay is enough to answer a question.
+        is_short = bench.lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear
+        is_spotless = not any(each.misses for each in bench.evidence.leads)
+        self.runs_ahead = self.is_wide and is_short and is_spotless
 
     def run(self, stages: Iterable[Stage], lead: Trial) -> str | None:
         """Asks each stage in turn for traces to try, until no more replays should be started.
@@ -183,7 +192,8 @@ class ReplayScheduler:
             # A race may hang on the machine's speed. So once a candidate has hit, every third
             # replay of it gets half a core. A certificate's replays are left undisturbed.
             turn = trial.started + self._asked[trial]
-            has_rival = trial.hits > 0 and turn % 3 == 2 and not (in_batch or kind == ALONE)
+            is_measured = trial.hits > 0 or trial in self._measured_ahead
+            has_rival = is_measured and turn % 3 == 2 and not (in_batch or kind == ALONE)
             ask = Ask(played, in_batch, is_speculative, cost_s, limit_s, keep_log, has_rival, kind)
             self.asks.append(ask)
             self._asked[trial] += 1
@@ -209,6 +219,10 @@ class ReplayScheduler:
         lacking = len(hopes) - sum(it.running + self._asked[it] for it in self._covering(trial))
         rounds = self._rounds_for(trial, lacking)
         starts = math.ceil(lacking / (1 + (rounds - 1) // ROUNDS_AS_ONE_MISS))
+        is_last_form = trial.subsequence.orderings is not None and trial.inputs == lead.inputs
+        if self.runs_ahead and is_last_form and hopes[0] >= _CHANCE_TO_MEASURE_AHEAD:
+            self._measured_ahead.add(trial)
+            return _Question(hopes[0], min(starts, 1), FEW_TRIES, rounds)
         return _Question(hopes[0], min(starts, 1), min(starts, FEW_TRIES), rounds)
 
     def misses_against(self, trial: Trial) -> int:

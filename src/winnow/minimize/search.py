@@ -281,7 +281,7 @@ class Search:
             certifying.ask_for_batch(finalist, scheduler)
         if not self.limits.is_local:
             certifying.finish_failing_batches(scheduler)
-        if doing := scheduler.run(stages_for(self._bench, lead), lead):
+        if doing := scheduler.run(stages_for(self._bench, lead, scheduler.runs_ahead), lead):
             is_plain = lead.ordering_count <= FEW_ORDERINGS or self._bench.is_small_enough(lead)
             is_likely = is_plain and scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH
             # A batch that may well fail waits for the remedies, since a search may fail only a few.

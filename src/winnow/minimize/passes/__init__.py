@@ -42,6 +42,11 @@ CUTTING: Stage = (
     ],
 )
 WEEDING: Stage = "checking each input", [needed.each_less_one, simplifying.simpler_faults]
+# What these show is carried over to a trace with fewer inputs, so with many slots they do not wait.
+AHEAD: Stage = (
+    WEEDING[0],
+    [*WEEDING[1], simplifying.as_before, orderings.none, simplifying.plainer_setting],
+)
 SIMPLIFYING: Stage = (
     "checking each input",
     [
@@ -66,14 +71,15 @@ STEADYING: Stage = (
 )
 
 
-def stages_for(bench: Workbench, lead: Trial) -> list[Stage]:
+def stages_for(bench: Workbench, lead: Trial, runs_ahead: bool = False) -> list[Stage]:
     """Lists the steps that may improve on the best trace so far (`lead`), in order of priority."""
     if not lead.hits:
         return [LOOKING]
     if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
         return [CHECKING, STEADYING]
-    inputs, order = [CUTTING, WEEDING, SIMPLIFYING], [BUILDING_UP, CUTTING_DOWN]
+    inputs = [CUTTING, AHEAD if runs_ahead else WEEDING, SIMPLIFYING]
+    order = [BUILDING_UP, CUTTING_DOWN]
     if not bench.acceptance.is_shaky:
         if lead.has_batch and sum(each.has_batch for each in bench.acceptance.forms) > 1:
             return [CHECKING, WEEDING, LAST_CHECK]  # no simpler form is worth a third batch

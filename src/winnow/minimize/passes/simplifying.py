@@ -41,7 +41,11 @@ def as_before(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         )
         gaps = bench.pacing.own_gaps(candidate, inputs)
         shorter = replace(candidate, inputs=inputs, orderings=tuple(edges), gaps=gaps)
-        yield Proposal(bench.candidates.tidied(shorter), chance=0.6, is_aside=True)
+        shorter = bench.candidates.tidied(shorter)
+        plainer = in_likely_setting(bench, lead, shorter)
+        yield Proposal(
+            plainer if is_hopeful(bench, plainer) else shorter, chance=0.6, is_aside=True
+        )
 
 
 def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
