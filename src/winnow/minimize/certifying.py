@@ -16,6 +16,7 @@ from winnow.minimize.entries import (
     ALONE,
     HITS_TO_CERTIFY,
     Reported,
+    Started,
 )
 from winnow.minimize.evidence.acceptance import (
     LEAST_RATE,
@@ -28,7 +29,7 @@ from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.passes.measuring import rounds_to_measure
 from winnow.minimize.reporting import MOST_REPLACED, report_of
-from winnow.minimize.scheduler import FEW_TRIES, ReplayScheduler
+from winnow.minimize.scheduler import FEW_TRIES, Ask, ReplayScheduler
 from winnow.minimize.workbench import FEW_EVENTS_TO_REPEAT, Workbench
 from winnow.trace.outcome import Reason
 
@@ -232,8 +233,9 @@ class Certifying:
         if owed := 0 if trial.has_batch else self._hits_owed(trial):
             scheduler.want(trial, owed, "measurement", trial.as_result.repeat)
         elif before:
-            is_running = any(each.kind == ALONE for each in standing.running.values())
-            scheduler.add(trial, trial.as_result, int(not is_running), ALONE)
+            under_way: tuple[Started | Ask, ...] = (*standing.running.values(), *scheduler.asks)
+            is_under_way = any(each.kind == ALONE for each in under_way)
+            scheduler.add(trial, trial.as_result, int(not is_under_way), ALONE)
         elif not standing.hits:
             scheduler.want(trial, 1, "measurement", trial.as_result.repeat)
         elif trial.has_batch or not must_wait:
@@ -264,6 +266,28 @@ class Certifying:
     def report(self, trial: Trial, near: Sequence[Trial] = (), is_final: bool = False) -> Reported:
         return report_of(self._bench, trial, self._standing_of(trial), near, is_final)
 
+    def first_result(self, lead: Trial) -> Trial | None:
+        """Picks a short trace to certify at once, if there is no result yet and the controller is
+        so slow to start that the remaining questions will take minutes.
+
+        No trace that has missed will do: a result never grows, so no remedy could be added later.
+        Leads come fast, so it stays with one that it has started on.
+        """
+        bench = self._bench
+        if self._ledger.best is not None or not bench.effort.are_starts_dear:
+            return None
+        short = [it for it in bench.first_rounds.leads if it.events <= FEW_INPUTS and not it.misses]
+        measured = (each for each in short if each.tries + each.running >= _HITS_BEFORE_A_BATCH)
+        trial = next(chain(filter(self.has_begun, short), measured), lead)
+        if trial not in short or bench.evidence.guard.experiment(trial.subsequence):
+            return None
+        is_sure = self.has_begun(trial) or not bench.acceptance.is_shaky
+        return trial if is_sure and self.may_have_batch(trial) else None
+
+    def was_reported_early(self, trial: Trial) -> bool:
+        best = self._ledger.best
+        return best is not None and best.is_early and best.subsequence == trial.as_result
+
     def interim(self, lead: Trial, spent_s: float) -> Trial | None:
         """Picks a shortened trace to certify while a long search goes on, or None if none is due.
 
@@ -280,10 +304,11 @@ class Certifying:
             if each.has_batch and (each.verdict is None or not each.misses):
                 return each
             # Leads come fast, so it stays with one that it has started on.
-            is_chosen = each is lead or each.tries + each.running >= _HITS_BEFORE_A_BATCH
+            if each is not lead and each.tries + each.running < _HITS_BEFORE_A_BATCH:
+                continue
             is_due = spent_s >= 6 * REPLAYS_TO_CERTIFY * self._bench.lengths_s(each)[1]
             is_sure = not (each.misses or self._bench.evidence.guard.experiment(each.subsequence))
-            if is_chosen and is_due and is_sure and not self._bench.acceptance.is_unreliable(each):
+            if is_due and is_sure and not self._bench.acceptance.is_unreliable(each):
                 return each
         return None
 

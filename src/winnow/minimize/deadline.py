@@ -82,7 +82,8 @@ class Deadline:
         cost_s, real_time_s = self._bench.lengths_s(trial)
         before, within = self._certifying.lone_replays(trial)
         later_turns = math.ceil((BATCH_SIZE - within) / slots) - 1
-        overlapping_s = later_turns * min(real_time_s, 3 * cost_s if self._overlaps else math.inf)
+        awake_s = min(max(real_time_s - self._bench.outline.grace_s, cost_s), 3 * cost_s)
+        overlapping_s = later_turns * min(real_time_s, awake_s if self._overlaps else math.inf)
         usual_s = (1 + before) * cost_s + (1 + within) * real_time_s + overlapping_s
         # Only a trace that has hit as it stands, with all of its rounds, may have a batch.
         usual_s += cost_s * (trial.repeats and not (trial.hits or before))
@@ -130,5 +131,7 @@ class Deadline:
         no longer than it was thought to.
         """
         cost_s, real_time_s = self._bench.lengths_s(trial)
-        asleep_s = (1 + self._certifying.lone_replays(trial)[1]) * (real_time_s - cost_s)
+        within = self._certifying.lone_replays(trial)[1]
+        turns = within + (1 if self._overlaps else math.ceil((BATCH_SIZE - within) / slots))
+        asleep_s = turns * (real_time_s - cost_s)
         return 1.5 * self.batch_time_s(trial, slots) - asleep_s / 2

@@ -279,9 +279,14 @@ class Search:
         certifying, finalist = self._certifying, self._certifying.finalist(lead)
         if finalist.has_batch:
             certifying.ask_for_batch(finalist, scheduler)
+        if first := self._first_result(lead, scheduler):
+            is_measured = first is finalist and first.has_batch
+            certifying.ask_for_proof(first, scheduler, is_hurried=not is_measured)
         if not self.limits.is_local:
             certifying.finish_failing_batches(scheduler)
         if doing := scheduler.run(stages_for(self._bench, lead, scheduler.runs_ahead), lead):
+            if first and first.verdict == "certified":
+                return [certifying.report(first)]
             is_plain = lead.ordering_count <= FEW_ORDERINGS or self._bench.is_small_enough(lead)
             is_likely = is_plain and scheduler.chance_to_stay >= _CHANCE_FOR_A_BATCH
             # A batch that may well fail waits for the remedies, since a search may fail only a few.
@@ -296,10 +301,18 @@ class Search:
             why = f"shorter traces could not be judged: {why_inconclusive(self._bench)}"
         return self._conclude(finalist, scheduler, self._why_wrap_up() or why)
 
+    def _first_result(self, lead: Trial, scheduler: ReplayScheduler) -> Trial | None:
+        """With many slots, as on a farm, the last questions take too few turns to be worth one."""
+        first = self._certifying.first_result(lead) if self.limits.is_local else None
+        is_begun = first is not None and self._certifying.has_begun(first)
+        return first if is_begun or not scheduler.is_wide else None
+
     def _make_do(self, lead: Trial, scheduler: ReplayScheduler, reason: str) -> list[Entry]:
         """Certifies the best trace that it still can, once the search is running out of time or
         replays.
         """
+        if (first := self._first_result(lead, scheduler)) and self._certifying.has_begun(first):
+            return self._conclude(first, scheduler, reason)
         trial = self._deadline.in_a_hurry(self._slots, self._left_s)
         if trial is None and (passed := self._certifying.unreported()):
             return [self._certifying.report(passed[0])]
@@ -331,12 +344,10 @@ class Search:
             lead = next(iter(certifying.unreported()), lead)
         is_shrunk = lead.subsequence.inputs == shrunk_inputs and why != _NOT_THE_SMALLEST
         self._busy(_CERTIFYING, lead if lead.hits else self._bench.lead)
-        if (near := self._ask_for_a_result(lead, scheduler)) is not None:
+        is_final = is_shrunk and not (self.is_wrapping_up or has_unjudged_cuts(self._bench, lead))
+        if (near := self._ask_for_a_result(lead, scheduler, is_final)) is not None:
             if lead.verdict is None or not all(each.logged or each.verdict for each in near):
                 return []
-            is_final = is_shrunk and not (
-                self.is_wrapping_up or has_unjudged_cuts(self._bench, lead)
-            )
             return [certifying.report(lead, near, is_final)]
         if best is None:
             if self._ask_for_a_log(lead, scheduler):
@@ -351,12 +362,17 @@ class Search:
         self.was_hindered = has_unjudged_cuts(self._bench, lead)
         return self._finish(why, lead)
 
-    def _ask_for_a_result(self, trial: Trial, scheduler: ReplayScheduler) -> list[Trial] | None:
+    def _ask_for_a_result(
+        self, trial: Trial, scheduler: ReplayScheduler, is_final: bool = False
+    ) -> list[Trial] | None:
         """Asks for all the replays that go into a result. Returns the variants whose logs are to
         show what the controller should have done, or None if this trace cannot be the result.
+
+        On one machine, a result that was reported early is reported again once it is final.
         """
         certifying = self._certifying
-        if not (certifying.improves(trial) and certifying.may_have_batch(trial)):
+        is_confirmed = is_final and self.limits.is_local and certifying.was_reported_early(trial)
+        if not ((is_confirmed or certifying.improves(trial)) and certifying.may_have_batch(trial)):
             return None
         certifying.ask_for_proof(trial, scheduler, self.is_wrapping_up)
         # They skip idle time, and so end before the batch beside which they start.

@@ -22,7 +22,7 @@ from winnow.minimize.entries import (
     Original,
     Reported,
 )
-from winnow.minimize.ledger import LedgerError
+from winnow.minimize.ledger import LedgerError, SearchLedger
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.run_counter import RunCounter
@@ -100,19 +100,11 @@ class Driver:
                 self._stop(plan.stop)
                 for number in plan.cut_short:
                     enough_marker(self._folder.log_path(number)).touch()
-                self._start(self._with_room_for_lone_replays(plan.start))
+                self._start(with_room_for_lone_replays(plan.start, self._ledger))
                 watch()
                 if not (plan.entries or plan.stop):
                     self._collect()
         self._hand_over()
-
-    def _with_room_for_lone_replays(self, asks: list[Ask]) -> list[Ask]:
-        """Leaves out the replays that must not start yet, so that some can run alone."""
-        running = [each.running[number] for number, each in self._ledger.running.items()]
-        if any(each.kind == ALONE for each in running):
-            return []
-        lone = [each for each in asks if each.kind == ALONE]
-        return lone[: 0 if running else 1] if lone else asks
 
     def _hand_over(self) -> None:
         """If no shortened trace failed reliably enough to be a result, writes the smallest failing
@@ -203,6 +195,15 @@ class Driver:
                 raise self._folder.damaged(f"the log of attempt {each.number} is gone")
         save(self._out, build_result(certificate, logs))
         self.result = certificate
+
+
+def with_room_for_lone_replays(asks: list[Ask], ledger: SearchLedger) -> list[Ask]:
+    """Leaves out the replays that must not start yet, so that some can run alone."""
+    running = [each.running[number] for number, each in ledger.running.items()]
+    if any(each.kind == ALONE for each in running):
+        return []
+    lone = [each for each in asks if each.kind == ALONE]
+    return lone[: 0 if running else 1] if lone else asks
 
 
 def _earlier_result(out: Path, original: Original) -> Certificate | None:
