@@ -44,6 +44,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A backward slice](a-backward-slice.md)
 - [The tail of the search](the-tail-of-the-search.md)
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
+- [An earlier result](an-earlier-result.md)
 - [One explanation for all replays](one-explanation-for-all-replays.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)

@@ -72,6 +72,12 @@ class Candidates:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
         self.whole = Subsequence(tuple(sorted(self.inputs)))
+        # The inputs that end a fault which keeps messages from the controller while it lasts.
+        self.outage_ends = {
+            each.number
+            for each in outline.inputs
+            if each.failure in self.inputs and _is_an_outage(self.inputs[each.failure].line)
+        }
         self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
         self._may_overlap = outline.may_overlap
@@ -188,6 +194,10 @@ class Candidates:
         switches = choose(network, [*self.lines_of(candidate).values(), *extras])
         is_all = len(switches) == len(self._topology.switches)
         return self.tidied(replace(candidate, switches=None if is_all else tuple(sorted(switches))))
+
+
+def _is_an_outage(line: Line) -> bool:
+    return KINDS[line.do].delays or KINDS[line.do].cuts_off
 
 
 def complexity_of(line: Line) -> int:

@@ -29,6 +29,7 @@ class IngredientKind(int, Enum):
     NETWORK = auto()
     WAIT = auto()
     LAST_WAIT = auto()
+    LONGER_OUTAGE = auto()
     ADDED_LINE = auto()
     SEEDS = auto()
     VARIANT = auto()
@@ -47,6 +48,7 @@ _SHARES = {
     IngredientKind.NETWORK: 0.004,
     IngredientKind.WAIT: 0.001,
     IngredientKind.LAST_WAIT: 0.004,
+    IngredientKind.LONGER_OUTAGE: 0.015,
     IngredientKind.ADDED_LINE: 0.02,
     IngredientKind.SEEDS: 0.03,
     IngredientKind.VARIANT: 0.02,
@@ -128,6 +130,8 @@ class Ingredients:
         )
         for gap in candidate.gaps:
             kind = IngredientKind.LAST_WAIT if gap.before == END else IngredientKind.WAIT
+            if gap.before in self._candidates.outage_ends:
+                kind = IngredientKind.LONGER_OUTAGE
             yield from (Ingredient(kind, (gap.before, it)) for it in _SECONDS if gap.seconds >= it)
         yield from (Ingredient(IngredientKind.ADDED_LINE, each) for each in candidate.extras)
         for seed in self._candidates.seeds_of(candidate):

@@ -25,7 +25,7 @@ from winnow.minimize.passes.orderings import each_alone, keeping
 from winnow.minimize.passes.stronger import stronger
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Gap, Subsequence
 from winnow.replay.derive.late import late_edges
 from winnow.replay.graph import Edge, sorted_edges
 from winnow.trace.scenarios.rounds import VARIANTS
@@ -34,6 +34,7 @@ from winnow.trace.seeds import simpler_seeds
 # A remedy with this chance goes on after a miss, and when the replays for remedies are used up.
 _PROMISING = 0.3
 _REPLAYS_OF_STRONGER_FAULTS = 24
+_SHORTEST_OUTAGE_IN_GRACES = 1 / 32  # so that four doublings reach half of `grace`
 
 
 def should_come_first(bench: Workbench, lead: Trial) -> bool:
@@ -45,9 +46,10 @@ def should_come_first(bench: Workbench, lead: Trial) -> bool:
 
 
 def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes faults that force what the recording owed to chance, the replicas and waits of a
-    later round that hit, and one seed for all replicas. These cost few replays and often work, so
-    they are tried as soon as the best trace so far has missed or has dozens of timing constraints.
+    """Proposes faults that force what the recording owed to chance, longer outages, the replicas
+    and waits of a later round that hit, and one seed for all replicas. These cost few replays and
+    often work, so they are tried as soon as the best trace so far has missed or has dozens of
+    timing constraints.
     """
     candidate, is_shaky = bench.anchor.subsequence, bench.acceptance.is_shaky
     is_swamped = lead.ordering_count > MANY_ORDERINGS
@@ -56,6 +58,7 @@ def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if is_swamped:
         candidate = replace(candidate, style="written", orderings=None)
     forms = [*lucky_rounds(bench, lead), *stronger(bench, candidate)]
+    forms += longer_outages(bench, lead) if is_shaky else ()
     if is_shaky and lead.size.inputs <= FEW_INPUTS:
         # The first form of these inputs that hit has all that has been left out since.
         first = min(bench.acceptance.forms, key=lambda each: each.first_hit_rank)
@@ -111,6 +114,29 @@ def another_form(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
             more = replace(candidate, orderings=sorted_edges((*candidate.orderings, edge)))
             if not (trial := bench.evidence.trial(more)).hits:
                 yield Proposal(more, chance=0.5, tries=min(trial.tries + 2, 2 * FEW_TRIES))
+
+
+def longer_outages(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
+    """Yields the trace with its outages and holds twice as long, four times as long, and so on.
+
+    A fault that has to span one of the controller's timers hits only if that happens to be due
+    just then. One that is longer than the timer always does. Of those that hit, the shortest wins.
+    """
+    candidate, grace_s = lead.subsequence, bench.pacing.last_timer_s
+    inputs, gaps_s = bench.candidates.inputs, {gap.before: gap.seconds for gap in candidate.gaps}
+    ended = {
+        at: inputs[at].failure for at in candidate.inputs if at in bench.candidates.outage_ends
+    }
+    lengths_s = {
+        end: max(inputs[end].at_s - inputs[start].at_s, grace_s * _SHORTEST_OUTAGE_IN_GRACES)
+        for end, start in ended.items()
+        if start is not None and start in lead.inputs
+    }
+    for factor in (2, 4, 8, 16):
+        longer_s = {end: round(min(factor * it, grace_s), 2) for end, it in lengths_s.items()}
+        if added_s := {end: it for end, it in longer_s.items() if it > gaps_s.get(end, 0.0)}:
+            gaps = tuple(Gap(*each) for each in sorted((gaps_s | added_s).items()))
+            yield replace(candidate, gaps=gaps)
 
 
 def earlier_forms(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
