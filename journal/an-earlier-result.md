@@ -38,6 +38,7 @@ Proposing what all hits so far have in common, for leads of up to 24 inputs, loo
 - **A proof that follows the lead never starts,** since a shorter lead comes in every turn. We kept the last column. Its first result comes a minute sooner, **and its end 50 s later,** because the replays that run alone stop all others twice. At 90%, 8 of 12 results then repeat, against 5.
 - The JVM's lost results in the last column were early batches that the deadline had left one replay short, for a shorter lead that then did not fit. A search now finishes the proof that it has begun.
 - A trace that has missed gets no early result. A result never grows, so that would shut out every remedy.
+- Nor does a search with no time limit, whose user waits for its end. An early result can also shut out a shorter trace that needs more orderings.
 - A farm gets none either. It has the slots to ask its last questions beside the batch, and a second batch would cost it five more replays in real time.
 
 **The replays that run alone still do.** They are what keeps a race that needs the search's own load out of a result, and we found no way to overlap them that keeps that.

@@ -102,6 +102,7 @@ class Search:
         self._reason_to_wrap_up: str | None = None
         self.was_hindered = False  # it has finished only because replays were inconclusive
         self._left_s, self._slots = math.inf, 1
+        self._has_time_limit = False
         self._progress = SearchProgress(LOOKING[0], len(outline.inputs), None)
 
     def record(self, entry: Entry) -> None:
@@ -167,6 +168,7 @@ class Search:
 
         Half of the budget at most is set aside for that, unless a first result takes more.
         """
+        self._has_time_limit = True
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
         if self.ledger.best is None and self._bench.lead.hits:
             needed_s = max(needed_s, self._deadline.ample_batch_time_s(self._bench.lead, slots))
@@ -302,8 +304,11 @@ class Search:
         return self._conclude(finalist, scheduler, self._why_wrap_up() or why)
 
     def _first_result(self, lead: Trial, scheduler: ReplayScheduler) -> Trial | None:
-        """With many slots, as on a farm, the last questions take too few turns to be worth one."""
-        first = self._certifying.first_result(lead) if self.limits.is_local else None
+        """An early result puts the search's end off, so it is only for one with a time limit. With
+        many slots, as on a farm, the last questions take too few turns to be worth it.
+        """
+        is_wanted = self.limits.is_local and self._has_time_limit
+        first = self._certifying.first_result(lead) if is_wanted else None
         is_begun = first is not None and self._certifying.has_begun(first)
         return first if is_begun or not scheduler.is_wide else None
 
