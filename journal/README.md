@@ -233,6 +233,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [A build whose client was broken passed as fixed](bugs/a-broken-client-fixed-a-bug.md)
 - [A campaign passed though the farm had its failing trace](bugs/a-campaign-passed-beside-its-own-failure.md)
 - [A cancelled night's page counted too few runs](bugs/a-cancelled-nights-page-counted-too-few-runs.md)
+- [The time that a crash took to read voided its hit](bugs/reading-a-crash-was-a-freeze.md)
 - [A changed plan or certificate crashed `show`, `export` and `report`](bugs/a-damaged-plan-crashed-its-readers.md)
 - [A client without TLS was not told why it got no answer](bugs/a-client-without-tls-was-not-told-why.md)
 - [All segfaults were one crash, though their logs named different functions](bugs/all-segfaults-were-one-crash.md)

@@ -17,10 +17,14 @@ from winnow.cli.local.replay import replay
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
 from winnow.replay.rival import on_one_core
+from winnow.testbed import deployment
+from winnow.testbed.processes.crash import crash_violation
 from winnow.testbed.run import Run
+from winnow.testbed.settling.strain import Strain
 from winnow.testbed.system import core_waits
 from winnow.testbed.system.poller import Poller
 from winnow.trace.file import encode_trace
+from winnow.trace.violation import Violation
 
 
 @pytest.fixture
@@ -120,3 +124,27 @@ def test_replay_does_not_pass_if_its_only_violation_came_in_a_frozen_replay(
         replay(path, times=2, jobs=1)
     assert ending.value.exit_code == 4
     assert "may have caused what it saw: crash" in capsys.readouterr().err
+
+
+def test_the_time_that_a_crash_takes_to_read_is_no_freeze_unless_the_run_goes_on(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    reading_s, stop = 2.0, Run.stop
+    frozen_s: list[float] = []
+
+    def read_slowly(*given: Any) -> Violation:
+        time.sleep(reading_s)
+        return crash_violation(*given)
+
+    def go_on_and_stop(ended: Run) -> Strain:
+        testbed = ended.testbed
+        for step in () if frozen_s else (lambda: None, testbed.restart_the_crashed):
+            step()
+            testbed.poller.wait(0)
+            frozen_s.append(testbed.upsetting_stalls.frozen_s)
+        return stop(ended)
+
+    monkeypatch.setattr(deployment, "crash_violation", read_slowly)
+    monkeypatch.setattr(Run, "stop", go_on_and_stop)
+    run(tmp_path, toy(MODE="crash"), LINK_DOWN)
+    assert frozen_s[0] < reading_s <= frozen_s[1]

@@ -118,6 +118,7 @@ class Deployment:
         self.crashed_short_of_memory = False
         self.presumed_loading: set[int] = set()  # the target's own invariants leave these out
         self._crashed: list[ProcessId] = []
+        self._read_crashes_s = 0.0  # how long their logs took to read
         self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
 
@@ -313,10 +314,14 @@ class Deployment:
         failure = f"{member} {process.ending_and_last_line}"
         is_first = not (self.crash or self.proxy.is_starting_up)
         log, status = list(process.log), process.exit_status
+        began_s = self.poller.real_s
         violation = self._crash_of(member, Death(status, process.stack))
         process.tail.clear()
         process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:
+            # A long log takes a while to read, which cannot have caused the crash that it ends in.
+            self.poller.excuse(read_s := self.poller.real_s - began_s)
+            self._read_crashes_s += read_s
             # It may have ended only because the kernel had killed a child of its own.
             self.crashed_short_of_memory |= self.memory.has_run_out
             self.crash = self.crash or violation
@@ -369,6 +374,8 @@ class Deployment:
 
     def restart_the_crashed(self) -> None:
         crashed, self._crashed, self.crash = self._crashed, [], None
+        self.poller.excuse(-self._read_crashes_s)  # it may upset what comes next
+        self._read_crashes_s = 0.0
         for member in crashed:
             self.supervisor.start(member.machine, member.name)
 

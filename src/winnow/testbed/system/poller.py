@@ -137,6 +137,11 @@ class Poller:
         """A wait that only follows a crash cannot have caused that, and so is no lag."""
         self._waited_at_s += took_s
 
+    def excuse(self, spell_s: float) -> None:
+        """Leaves a spell that has just ended out of all stalls. A negative one counts it again."""
+        self._waited_at_s += spell_s
+        self._kept_up_at_s += spell_s
+
     def _note_keeping_up(self) -> None:
         real_s = self.tick() - self.skipped_s
         gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s
