@@ -138,8 +138,9 @@ def test_the_time_that_a_crash_takes_to_read_is_no_freeze_unless_the_run_goes_on
 
     def go_on_and_stop(ended: Run) -> Strain:
         testbed = ended.testbed
-        for step in () if frozen_s else (lambda: None, testbed.restart_the_crashed):
-            step()
+        for goes_on in () if frozen_s else (False, True):
+            if goes_on:
+                testbed.restart_the_crashed()
             testbed.poller.wait(0)
             frozen_s.append(testbed.upsetting_stalls.frozen_s)
         return stop(ended)
