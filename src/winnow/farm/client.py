@@ -192,6 +192,10 @@ class Client:
     def attempts(self, job: str) -> list[Attempt]:
         return self._get(f"jobs/{_segment(job)}/attempts", shapes.AttemptList).attempts
 
+    def attempts_with_traces(self, job: str) -> list[tuple[str, Attempt]]:
+        made = self._get(f"jobs/{_segment(job)}/attempts", shapes.AttemptList)
+        return [*zip(made.traces, made.attempts, strict=True)]
+
     def night(self, job: str) -> shapes.NightReport:
         return self._get(f"nights/{_segment(job)}", shapes.NightReport)
 

@@ -18,6 +18,7 @@ LOG = "triage"
 MAX_SPLIT_JOBS = 10_000
 MAX_JOBS_OF_A_CHECK = 50
 MAX_REPLAYS_IN_A_JOB = 1000
+MAX_TRACES_IN_A_JOB = 100
 MAX_SUSPECTS = 1000
 
 # A phrase in straight or typographic quotation marks, or else a word.
@@ -89,6 +90,12 @@ class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
     build: StoredBuild | None = None  # by default, the one that the trace carries
     cores: Annotated[int, Meta(ge=1, le=64)] = 1  # for each replay
     real_time: bool = True  # or else idle time is skipped
+    # Variations of a result that the same job replays as often, since a check has hundreds.
+    others: Annotated[tuple[BlobId, ...], Meta(max_length=MAX_TRACES_IN_A_JOB - 1)] = ()
+
+    @property
+    def traces(self) -> tuple[str, ...]:
+        return self.trace, *self.others
 
 
 class Bug(Struct, frozen=True, kw_only=True):

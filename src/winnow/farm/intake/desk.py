@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import FIRST_GUESS
-from winnow.farm.bugs.records import ReplayRequest, StoredBuild
+from winnow.farm.bugs.records import MAX_REPLAYS_IN_A_JOB, ReplayRequest, StoredBuild
 from winnow.farm.model import jobs
 from winnow.farm.model.jobs import (
     CampaignPlan,
@@ -426,16 +426,19 @@ class Frontend:
         if stored and existing and existing.replaying and existing.replaying.build:
             as_before = await self._as_before(existing.replaying.build, stored.blob, Target)
             stored = replace(stored, blob=as_before)
+        traces, times = wanted.traces, wanted.times * len(wanted.traces)
+        if len({*traces}) < len(traces) or times > MAX_REPLAYS_IN_A_JOB:
+            raise BadInputError(f"name each trace once, and at most {MAX_REPLAYS_IN_A_JOB} replays")
         # The ledger is asked first. While a store is away, the others cannot say that it is gone.
         with _nothing_changed():
             if not await self.registry.hold(wanted.trace):
                 raise NotFoundError(f"the retention has deleted the trace {wanted.trace}")
         # Checked now, since a job would wait for ever for a missing blob to come back.
         for blob in (wanted.trace, *([stored.blob] if stored else [])):
-            try:
-                await self._storage.blobs.size_bytes(blob)
-            except store.NoSuchBlobError:
-                raise NotFoundError(f"the farm has no trace or build {blob}") from None
+            await self._require_on_a_store(blob)
+        for start in range(0, len(wanted.others), CREATE_AT_ONCE):
+            some = wanted.others[start : start + CREATE_AT_ONCE]
+            await asyncio.gather(*map(self._require_for_good, some))
         job = Job(
             job=job_id_for(key),
             kind="replay",
@@ -445,7 +448,7 @@ class Frontend:
             cores=wanted.cores,
             trace=wanted.trace,
             replaying=jobs.Replaying(
-                wanted.times, stored.blob if stored else None, wanted.real_time
+                times, stored.blob if stored else None, wanted.real_time, wanted.others
             ),
             team=commission.team,
             priority=commission.priority,
@@ -455,10 +458,27 @@ class Frontend:
         async with self.claiming(key, "replay"):
             return await self._create(job)
 
+    async def _require_on_a_store(self, blob: str) -> None:
+        try:
+            await self._storage.blobs.size_bytes(blob)
+        except store.NoSuchBlobError:
+            raise NotFoundError(f"the farm has no trace or build {blob}") from None
+
+    async def _require_for_good(self, trace: str) -> None:
+        """The retention spares only a job's own trace, so its others must need no sparing."""
+        mark, _ = await self.registry.latest_mark(trace)
+        if not (isinstance(mark, Saved) and mark.is_kept_for_good):
+            raise BadInputError(f"{trace} is no result that was submitted (give it its own job)")
+        await self._require_on_a_store(trace)
+
     async def attempts(self, job: Job) -> list[Attempt]:
         """The record of each of the job's replays that has ended."""
+        return [each for _, each in await self.attempts_with_traces(job)]
+
+    async def attempts_with_traces(self, job: Job) -> list[tuple[str, Attempt]]:
         log = await read_history(self._storage, job.job)
-        return await asyncio.to_thread(history.attempts_in, log)
+        made = await asyncio.to_thread(history.attempts_in, log)
+        return [((job.replaying and kind) or job.trace or "", each) for kind, each in made]
 
     async def status(self, job_id: str, team: str | None = None) -> Job:
         """A job's latest record, freshly read from the stores. The start of its id is enough."""

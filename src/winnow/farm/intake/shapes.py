@@ -169,6 +169,7 @@ class BuildListing(Struct, frozen=True):
 
 class AttemptList(Struct, frozen=True):
     attempts: list[Attempt]
+    traces: list[str] = []  # that each of them has replayed
 
 
 class FileName(Struct, frozen=True):

@@ -1,8 +1,8 @@
-"""The run of a job that only replays one trace some times, on one build.
+"""The run of a job that only replays a trace some times on one build, and perhaps others as often.
 
 The verdicts of `winnow fixed`, `regress` and `bisect` rest on such replays, so they are held to the
 same rules as those that certify a minimized trace (see audits.py). Each counts only once another
-machine has checked its log, and one machine makes at most two in five.
+machine has checked its log, and one machine makes at most two in five of a trace's replays.
 
 A replay in which the controller does not start, or drops its switches, counts against the build.
 Its worker has shown that some controller runs there (worker/control.py), but may lack what this one
@@ -20,6 +20,7 @@ job's log, so that a change of coordinator cannot make them vanish.
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -86,6 +87,11 @@ class ReplayRun(LoggedRun):
         self._wanted = job.replaying
         self._next_number = 0
         self._running: set[int] = set()
+        # By trace: its replays that are running or have counted. The log names all but the first.
+        self._numbers: dict[str, set[int]] = {
+            it: set() for it in (self._trace, *self._wanted.others)
+        }
+        self._times_each = self._wanted.times // len(self._numbers)
         self._ended: dict[int, Attempt] = {}  # the answers that count, by their numbers
         self._held: dict[str, _Held] = {}  # by machine
         self._retries: dict[int, Place] = {}  # those that are running, by their numbers
@@ -129,22 +135,33 @@ class ReplayRun(LoggedRun):
         return not is_explained and super()._is_suspect(kind, place)
 
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
-        bars = [self._barred_from_replaying()] if self._missing else []
+        bars = [barred for _, barred in self._due_traces()]
         return [*bars, *map(self._census.all_but, self._to_retry)]
 
-    def _barred_from_replaying(self) -> frozenset[str]:
-        return self._audits.barred_from_batch(self._makers.values(), self._wanted.times)
+    def _due_traces(self) -> Iterator[tuple[str, frozenset[str]]]:
+        """The traces that lack replays, each with those who may not make them. It ends with the
+        first that has had none, since anyone may make that.
+        """
+        for trace, numbers in self._numbers.items() if self._missing else ():
+            if len(numbers - self._retries.keys()) < self._times_each:
+                makers = (self._makers[each] for each in numbers if each in self._makers)
+                yield trace, self._audits.barred_from_batch(makers, self._times_each)
+                if not numbers:
+                    return
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         number = self._next_number
+        open_to_it = (trace for trace, barred in self._due_traces() if not place.is_among(barred))
         if place in self._to_retry:
+            held = self._held[place.machine].answers.keys()
+            trace = next(it for it, numbers in self._numbers.items() if numbers & held)
             self._retries[number] = place
         elif audit := self._audits.hand_out(place):
             return audit, CHORE_LIMIT_S
-        elif not self._missing or place.is_among(self._barred_from_replaying()):
+        elif not (trace := next(open_to_it, "")):
             return None
-        self._record(Started(number, _WHOLE))
-        replay = Replay(self._trace, number, _WHOLE, keep_log=True, is_whole=True)
+        self._record(Started(number, _WHOLE, kind="" if trace == self._trace else trace))
+        replay = Replay(trace, number, _WHOLE, keep_log=True, is_whole=True)
         replay = replace(replay, build=self._wanted.build, real_time=self._wanted.real_time)
         return replay, REPLAY_LIMIT_S
 
@@ -167,7 +184,7 @@ class ReplayRun(LoggedRun):
             case Replay(), Replayed(attempt, str() as log):
                 self._judging.add(self._makers[work.number])
                 audit = Audit(
-                    self._trace,
+                    work.trace,
                     log,
                     (_WHOLE, attempt),
                     is_whole=True,
@@ -267,6 +284,7 @@ class ReplayRun(LoggedRun):
             case Started(number):
                 self._next_number = number + 1
                 self._running.add(number)
+                self._numbers[entry.kind or self._trace].add(number)
             case Probed(number, Replayed() as answer):
                 place = self._makers[number]
                 self._held.setdefault(place.machine, _Held(place)).answers[number] = answer
@@ -280,6 +298,8 @@ class ReplayRun(LoggedRun):
                 self._close(number)
                 self._makers.pop(number, None)
                 self._ended.pop(number, None)
+                for numbers in self._numbers.values():
+                    numbers.discard(number)
 
     def _close(self, number: int) -> None:
         self._running.discard(number)

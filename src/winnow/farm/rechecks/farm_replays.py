@@ -1,21 +1,27 @@
-"""Runs replays on a farm's workers, with one job for each pair of a trace and a build."""
+"""Runs replays on a farm's workers, with a job for each trace, or for many variations of one."""
 
 import math
 import threading
 import time
 import uuid
-from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from winnow.farm.bugs.records import ReplayRequest, StoredBuild
+from winnow.farm.bugs.records import (
+    MAX_REPLAYS_IN_A_JOB,
+    MAX_TRACES_IN_A_JOB,
+    ReplayRequest,
+    StoredBuild,
+)
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.model.jobs import Job
 from winnow.farm.model.pools import voice_of
+from winnow.farm.records.history import AttemptRow
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import under_each_judge, worst_of
@@ -95,7 +101,9 @@ class FarmReplays:
         ]
         times = Counter(wanted)
         requests = [replace(request, times=count) for request, count in times.items()]
-        answers = dict(zip(times, self._run_jobs(requests), strict=True))
+        varied = {self._blobs[it.trace] for it in orders if _is_a_variation_of_a_result(it.trace)}
+        made = self._run_jobs(_with_variations_together(requests, varied))
+        answers = {replace(request, times=1): attempts for request, attempts in made.items()}
         return [answers[each].pop(0) for each in wanted]
 
     def still_failing(self, blobs: Mapping[str, str], build: Target, times: int) -> Leftovers:
@@ -123,10 +131,11 @@ class FarmReplays:
                         unreplayable.add(name)
                 for name in (each for each in waiting if each not in unreplayable):
                     runs = [
-                        self._with_second_witness(
+                        attempts
+                        for each in stored
+                        for _, attempts in self._answers_of(
                             self._ended(jobs[name, each]), ReplayRequest(blobs[name], times, each)
                         )
-                        for each in stored
                     ]
                     attempts = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
                     outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
@@ -207,11 +216,13 @@ class FarmReplays:
                 self._client.send_once(part, lambda: trace.named_files)
         return self._client.submit(data, minimize=False).trace
 
-    def _run_jobs(self, requests: list[ReplayRequest]) -> list[list[Attempt]]:
+    def _run_jobs(self, requests: list[ReplayRequest]) -> dict[ReplayRequest, list[Attempt]]:
+        """Gives the replays of each trace, by the request that would ask for them alone."""
         if time.monotonic() > self.deadline_s:
-            return [[_not_made("there was no time left")] * each.times for each in requests]
+            alone = (each for request in requests for each in _one_by_one(request))
+            return {each: [_not_made("there was no time left")] * each.times for each in alone}
         jobs: dict[int, Job] = {}
-        answers: dict[int, list[Attempt]] = {}
+        answers: dict[ReplayRequest, list[Attempt]] = {}
 
         def start(at: int) -> None:
             jobs[at] = self._start(requests[at])
@@ -220,30 +231,48 @@ class FarmReplays:
             with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
                 list(threads.map(start, range(len(requests))))
             for at, job in self._as_they_end(jobs):
-                answers[at] = self._with_second_witness(job, requests[at])
-                self._tell(requests[at].times)
-        return [answers[at] for at in range(len(requests))]
+                answers.update(self._answers_of(job, requests[at]))
+                self._tell(requests[at].times * len(requests[at].traces))
+        return answers
 
-    def _with_second_witness(self, job: Job, request: ReplayRequest) -> list[Attempt]:
-        """Gives a job's replays, with its hits marked if other machines cannot bear them out.
+    def _answers_of(
+        self, job: Job, request: ReplayRequest
+    ) -> Iterator[tuple[ReplayRequest, list[Attempt]]]:
+        if request.others:
+            made = self._client.attempts_with_traces(job.job)
+        else:
+            made = [(request.trace, each) for each in self._client.attempts(job.job)]
+        for alone in _one_by_one(request):
+            attempts = [each for trace, each in made if trace == alone.trace][: alone.times]
+            missing = [_not_made(f"job {job.job} ended: {job.reason}")] * (
+                alone.times - len(attempts)
+            )
+            yield alone, self._with_second_witness(job, alone, attempts) + missing
+
+    def _with_second_witness(
+        self, job: Job, request: ReplayRequest, attempts: list[Attempt]
+    ) -> list[Attempt]:
+        """Gives a trace's replays, with its hits marked if other machines cannot bear them out.
 
         One hit on a build says that a bug is back, and no check can tell a well forged log from a
         true one. But nor may such a hit be dropped, since a rare bug looks just the same.
         """
-        attempts = self._attempts_of(job, request.times)
-        has_hit = any(each.outcome == "reproduced" for each in attempts)
-        is_unconfirmed = has_hit and request.build is not None and self._stands_alone(job, request)
+        if request.build is None or not any(each.outcome == "reproduced" for each in attempts):
+            return attempts
+        runs = {each.run_id for each in attempts}
+        rows = [row for row in self._client.history(job.job).attempts if row.run_id in runs]
+        is_unconfirmed = self._stands_alone(rows, request)
         return [
             replace(each, is_unconfirmed=is_unconfirmed and each.outcome == "reproduced")
             for each in attempts
         ]
 
-    def _stands_alone(self, job: Job, request: ReplayRequest) -> bool:
-        """Whether only one machine reproduces the bug, in this job and in more that it starts.
+    def _stands_alone(self, rows: list[AttemptRow], request: ReplayRequest) -> bool:
+        """Whether only one machine reproduces the bug, in these replays and in more that it starts.
 
         All the machines of one pool count as one.
         """
-        rows, more_times = self._client.history(job.job).attempts, list(_TIMES_TO_CONFIRM)
+        more_times = list(_TIMES_TO_CONFIRM)
 
         def voices(outcome: str) -> list[str]:
             believed = (row for row in rows if not row.voided)
@@ -264,7 +293,7 @@ class FarmReplays:
         self._asked[request] += 1
         build = request.build.blob if request.build else "own"
         name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
-        name += f" {self._cores}" + " skipping" * (not request.real_time)
+        name += f" {self._cores}" + " skipping" * (not request.real_time) + "".join(request.others)
         key = uuid.uuid5(uuid.NAMESPACE_OID, name).hex
         job = self._client.start_replays(replace(request, cores=self._cores), key)
         # An earlier command with the same key gave this one up, so it is asked for again.
@@ -294,10 +323,30 @@ class FarmReplays:
                 time.sleep(pause_s)
                 pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
-    def _attempts_of(self, job: Job, times: int) -> list[Attempt]:
-        attempts = self._client.attempts(job.job)[:times]
-        missing = times - len(attempts)
-        return attempts + [_not_made(f"job {job.job} ended: {job.reason}")] * missing
+
+def _is_a_variation_of_a_result(trace: Replayable) -> bool:
+    """The farm keeps those for good, as it must keep the traces that share a job."""
+    return isinstance(trace, VariedTrace) and trace.cover.header.made_by == "replay"
+
+
+def _with_variations_together(
+    requests: list[ReplayRequest], varied: Container[str]
+) -> list[ReplayRequest]:
+    """A job costs the farm more than a short replay does, and a check has hundreds of those."""
+    together = [each for each in requests if each.trace not in varied]
+    alike: dict[ReplayRequest, list[str]] = defaultdict(list)
+    for each in (each for each in requests if each.trace in varied):
+        alike[replace(each, trace="")].append(each.trace)
+    for request, traces in alike.items():
+        most = max(min(MAX_TRACES_IN_A_JOB, MAX_REPLAYS_IN_A_JOB // request.times), 1)
+        for start in range(0, len(traces), most):
+            first, *others = traces[start : start + most]
+            together.append(replace(request, trace=first, others=tuple(others)))
+    return together
+
+
+def _one_by_one(request: ReplayRequest) -> list[ReplayRequest]:
+    return [replace(request, trace=each, others=()) for each in request.traces]
 
 
 def _not_made(reason: str) -> Attempt:

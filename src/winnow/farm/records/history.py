@@ -265,13 +265,18 @@ def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
     return history
 
 
-def attempts_in(log: Iterable[bytes]) -> list[Attempt]:
-    """The answers of a job's replays, without those that it has since taken back as lost."""
-    attempts: dict[int, Attempt] = {}
+def attempts_in(log: Iterable[bytes]) -> list[tuple[str, Attempt]]:
+    """The answers of a job's replays, without those that it has since taken back as lost. Each
+    comes after the `kind` that its replay was started with.
+    """
+    kinds: dict[int, str] = {}
+    attempts: dict[int, tuple[str, Attempt]] = {}
     for stamped in map(decode, log):
         match stamped.entry:
+            case search.Started(number) as started:
+                kinds[number] = started.kind
             case search.Ended(number, attempt):
-                attempts[number] = attempt
+                attempts[number] = kinds.get(number, ""), attempt
             case search.Lost(number):
                 attempts.pop(number, None)
     return list(attempts.values())

@@ -109,7 +109,8 @@ async def start_replays(
     wanted: ReplayRequest,
 ) -> Job:
     """Start a job that replays a saved trace on workers. Its outcome changes no bug's state."""
-    await own.require_file(wanted.trace)
+    for trace in wanted.traces:
+        await own.require_file(trace)
     if wanted.build:
         await own.require_file(wanted.build.blob)
     return await farm.frontend.start_replays(wanted, key, token.name, commission)

@@ -79,7 +79,8 @@ async def history(farm: Farm, found: NamedJob) -> JobHistory:
 @router.get("/jobs/{job}/attempts")
 async def attempts(farm: Farm, found: NamedJob) -> shapes.AttemptList:
     """The whole record of each of a job's replays that has ended."""
-    return shapes.AttemptList(await farm.frontend.attempts(found))
+    made = await farm.frontend.attempts_with_traces(found)
+    return shapes.AttemptList([each for _, each in made], [trace for trace, _ in made])
 
 
 @router.get("/jobs/{job}/result")
