@@ -267,7 +267,7 @@ def bisect_stored(
         attempts = run_under_each_judge(site, orders)
         return any(each.outcome == "reproduced" for each in attempts)
 
-    found = bisect(len(builds), check)
+    found = bisect(len(builds), check, seems_good=lambda at: not shows_it(at))
     # The good build before the suspects may be an old release, first stored by a later campaign.
     while found.suspects:
         earlier = range(found.suspects[0] - 1)[::-1][:_LOOKED_BEHIND]
