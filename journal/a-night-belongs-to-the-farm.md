@@ -28,6 +28,10 @@ The child keeps no state. Which checks are due follows from the night's record a
 
 A night ends at its time. Replays that are unfinished then leave it unjudged, and the same command has them made again. Bisections change no verdict, so they go on for 20 minutes with nobody waiting. They begin only while no possible new bug is being searched, since their replays would go before that search.
 
+## Thousands of tiny jobs
+
+That night's bisections made some 2,900 jobs of one replay each. To clear one build takes up to 300 variations of a result, and each was a job. Leaving the variations out would blame the commit that only moved a race, so one job now replays up to 100 of them. Each keeps its own limit of two replays in five for a machine, and its own second witness. And five quick replays steer the bisection, so that only the last build which seems good gets the whole check.
+
 ## The topologies
 
 The network that was asked for had one shift in seven, since small ones fail five times as often. It now has four in seven, and the first. That costs failures on the small networks, which get half as many shifts.

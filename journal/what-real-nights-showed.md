@@ -1,5 +1,7 @@
 # What real nights showed about the list of bugs
 
+The sections down to the last were written on a line of work that was never released, and its commits and `bench.nightly.study` are in `bench/alternatives/unreleased.patch`. [The last](#what-was-taken-over-and-two-more-nights) says what of it is in Winnow.
+
 **The problem.** [The last comparison](entries-by-experiment.md#nights-which-were-too-short) had nights of minutes, and listed fewer bugs with more doubts than the code before it. Nobody knew whether that was a regression.
 So four nights ran side by side on 56 workers of separate machines, with all planted bugs on. We changed the code by what they showed, and then ran four fresh ones on 192 workers.
 
@@ -80,3 +82,36 @@ The replays that label results were first ordinary jobs, and gave no label in mi
 
 It is out of reach with the verdict as it is, so nothing was built. The longest ending alone takes 30 s, and a narrow race needs [about 960 core-seconds](a-check-in-two-rounds.md).
 To begin the ending in the first round should save about 5 s, but only on a farm that is wide enough not to be bound by its cores.
+
+## What was taken over, and two more nights
+
+| From the above | Now |
+|---|---|
+| Controllers share the places in front, and a search gives its place up after 1,000 s | taken over |
+| A night's violations that have a result split one share of the workers | taken over |
+| A crash with a stack needs no other trait | taken over |
+| Likenesses | left out. They compare descriptions once more, and one of them joins crashes that only have their faults in common |
+| Repeats, and so one sample in 40 | left out. They saved a quarter of Kestrel's replays and none of Heron's |
+
+Two nights of `bench.nightly kestrel16` followed, both with seed 74001. Each is one run, on a loaded machine.
+
+| | Aim | 28 workers for 10 minutes, before those three changes | 3 workers for 4 minutes, with them |
+|---|---|---|---|
+| Time for searches after the night | | 2 minutes | 13 minutes |
+| Failures; results | | 1,532; 24 | 58; 14 |
+| Entries | 1.25 a bug | 11, not labelled | 7 for 6 bugs, and none mixed |
+| Every bug that was hit is listed | yes | **no:** a crash with 118 failures had no result | **no:** the same crash, and more were still being searched |
+| Unsorted failures | under 5% | **72%** | **60%** |
+| Of those: explained by one result; by none; by results of two bugs | | 769; 334; 0 | 22; 13; 0 |
+| From the failure that gave an entry its first result to that result | 180 s | 36 to **636 s** | **220 to 623 s** |
+
+**The aims were missed again, and this time for want of searches in the right place, not for a poor comparison.** The small night's 14 results all passed `winnow verify`, failed on a build with one planted bug, and passed on the correct build, 13 of them twice. The recordings of 13 failed on that same one-bug build, and the last was not replayed in time. One result was marked as in doubt, and the replays of its recording did not agree with its first guess either. The labels are by replay, and no unexamined failure got one.
+
+The large night showed two faults in the order of searches:
+
+- **It made only two samples,** since new signatures kept the front full. Two results would have sorted 598 failures. Giving up a place after 1,000 s does not help, as the next new signature takes it. So a bug's second result no longer waits for the front, and the commonest go first.
+- **The crash had one search, which was not certified, and never another.** Every signature that had had none went before it, and most of those were further guises of listed violations. A violation with no result in this build now goes first.
+
+**Neither change has been measured on a night.** Even with every second result, 22% of that night would have stayed unsorted, in some 40 sets of look-alikes at 100 to 300 worker-seconds each. Ten minutes on 28 workers cannot pay for that, whatever the order. Heron was not run.
+
+The large night's labelling did not end in ten minutes, since it replayed recordings in real time that had been made in skipped time. It now skips time for those.

@@ -72,7 +72,7 @@ class Judge:
         return "" if recorded == bug else f"of another bug{', and in doubt' * bool(job.doubt)}"
 
     def _fails(self, job: Job, build: StoredBuild) -> bool:
-        request = ReplayRequest(job.result or job.trace or "", 1, build)
+        request = ReplayRequest(job.result or job.trace or "", 1, build, real_time=bool(job.result))
         replay, own = self._client.start_replays(request).job, job.diagnosis or job.first_guess
         while self._client.status(replay).is_open:
             time.sleep(0.5)

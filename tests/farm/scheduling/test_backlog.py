@@ -9,7 +9,7 @@ from winnow.diagnosis.record import Circumstance
 from winnow.farm.bugs.known_results import KnownResults
 from winnow.farm.model.jobs import Job
 from winnow.farm.packs.counts import PackedClass
-from winnow.farm.scheduling.admission import FIRST_FEW, room_for_samples
+from winnow.farm.scheduling.admission import FIRST_FEW, admit_duplicates, room_for_samples
 from winnow.farm.scheduling.backlog import (
     REPLAYS_IN_A_TURN,
     REPLAYS_OF_MOST,
@@ -96,6 +96,23 @@ def test_one_controllers_slow_searches_keep_neither_anothers_waiting_nor_its_own
 def test_long_searches_in_front_keep_no_bug_from_its_second_result(replays: int, room: int) -> None:
     held = [found(str(at), owner="me", lane="front", replays=replays) for at in range(FIRST_FEW)]
     assert room_for_samples(held, workers=3) == room
+
+
+@pytest.mark.parametrize(("results", "admitted"), [(1, {"next": "sample"}), (2, {})])
+def test_only_a_second_result_is_sought_while_possible_new_bugs_fill_the_front(
+    results: int, admitted: dict[str, str]
+) -> None:
+    front = [job_in("new", f"{at}", owner="me", lane="front") for at in range(FIRST_FEW)]
+    backlog = backlog_of(*(result("flood", f"result {at}") for at in range(results)))
+    sample = found("next", "takeover")
+    assert admit_duplicates([sample], [], front, 8, backlog.sorts_others) == admitted
+
+
+def test_a_violation_whose_search_came_to_nothing_goes_before_one_that_has_a_result() -> None:
+    crash = _of_mistake("abort", replace(found("again"), group="crash"))
+    failed = replace(crash, job="first", state="not-certified", tenure=1, lane="front")
+    unlike = (_of_mistake(harm, found(harm)) for harm in ("loop", "leak"))
+    assert _in_front(result("flood"), failed, *unlike, crash)[0] == "again"
 
 
 def test_the_result_of_a_crash_explains_each_failure_with_its_stack() -> None:

@@ -306,7 +306,7 @@ class Coordinator:
         at_work = self.backlog.held.values()
         admitted = admit(at_work, self.backlog, workers, self.team_weights)
         samples, left_out = self.backlog.sample(at_work, now_unix_s)
-        admitted |= admit_duplicates(samples, left_out, at_work, workers)
+        admitted |= admit_duplicates(samples, left_out, at_work, workers, self.backlog.sorts_others)
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
         self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in admitted}
         # A job's home may see the queues otherwise, and be waiting for us to take another job.

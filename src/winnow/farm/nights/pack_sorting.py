@@ -26,7 +26,7 @@ from winnow.farm.nights.host import NightHost
 from winnow.farm.packs.counts import ClassCount, PackCounts, encode_counts, save_counts
 from winnow.farm.packs.file import Looks, fetch_head, traces_in
 from winnow.farm.records.night_log import PackSaved
-from winnow.farm.scheduling.admission import of_team, room_for_samples
+from winnow.farm.scheduling.admission import of_team, places_for_samples, room_for_samples
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.errors import BadInputError
 
@@ -192,7 +192,9 @@ class PackSorting:
         farm = self._farm
         classes = farm.triage.packed.classes_of(self._night.job)
         held = of_team(self._night.team, farm.backlog.held.values())
-        room = room_for_samples(held, farm.dispatcher.scheduler.workers)
+        workers = farm.dispatcher.scheduler.workers
+        room = places_for_samples(held, workers)
+        may_sample &= room_for_samples(held, workers) > 0
         at_hand = {each.like.job: len(self._latest_of(each.like)) for each in classes}
 
         async def unpack(like: Job, is_spot_check: bool) -> None:

@@ -9,6 +9,7 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import cache
 from itertools import filterfalse, islice
 
 from winnow.farm.model.jobs import CAMPAIGNS, Job, Lane
@@ -139,7 +140,11 @@ def admit(
 
 
 def admit_duplicates(
-    samples: Iterable[Job], left_out: Iterable[Job], held: Collection[Job], workers: int
+    samples: Iterable[Job],
+    left_out: Iterable[Job],
+    held: Collection[Job],
+    workers: int,
+    sorts_others: Callable[[Job], bool] = lambda _: False,
 ) -> dict[str, Lane]:
     """The failures of known bugs that should now be searched as samples, or have their first
     diagnosis checked. Each team has places of its own, since its jobs go at its own pace.
@@ -158,7 +163,9 @@ def admit_duplicates(
                 rooms[job.team] -= 1
                 admitted[job.job] = lane
 
-    fill_lane("sample", samples, room_for_samples)
+    has_room = cache(lambda team: room_for_samples(of_team(team, held), workers))
+    due = (job for job in samples if has_room(job.team) or sorts_others(job))
+    fill_lane("sample", due, places_for_samples)
     fill_lane("probing", unchecked, room_for_checks)
     return admitted
 
@@ -170,14 +177,21 @@ def of_team(team: str, jobs: Iterable[Job]) -> list[Job]:
 def room_for_samples(held: Collection[Job], workers: int) -> int:
     """How many more failures of known bugs may begin to be minimized, as spot checks.
 
-    None may while the most jobs allowed are at work on failures that could be new bugs. But long
-    searches of rare failures must not keep the commonest bugs from getting their second results.
+    None may while the most jobs allowed are at work on failures that could be new bugs, unless
+    those have gone on for long.
     """
-    going = Counter(job.lane for job in held if job.is_active)
     in_front = sum(job.lane == "front" and is_young(job) for job in held)
     if in_front >= max(workers // WORKERS_FOR_EACH_JOB, FIRST_FEW):
         return 0
-    return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going["sample"], 0)
+    return places_for_samples(held, workers)
+
+
+def places_for_samples(held: Collection[Job], workers: int) -> int:
+    """The same for the second results of known bugs. They wait for no possible new bug, since those
+    keep coming all night, and each such result sorts all of its look-alikes.
+    """
+    going = sum(job.lane == "sample" for job in held if job.is_active)
+    return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
 
 
 def room_for_checks(held: Collection[Job], workers: int) -> int:

@@ -136,6 +136,11 @@ class _Pile:
         """
         return TRIES_IN_FRONT + len(self.results_s) - len(self.fruitless)
 
+    @property
+    def attention(self) -> tuple[int, int]:
+        """A sort key that is lowest for the least searched, and among those for the commonest."""
+        return len(self.searched), -len(self.failures)
+
     def waiting_traits(self) -> list[Traits]:
         """The keys of `waiting`, by the age of the first job under each."""
         return sorted(self.waiting, key=lambda it: _age(next(iter(self.waiting[it].values()))))
@@ -184,6 +189,7 @@ class Backlog:
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
         self._with_waiting: dict[LookAlikes, _Pile] = {}
         self._searched: dict[str, set[str]] = defaultdict(set)  # jobs, by group
+        self._with_a_result: set[tuple[str, str]] = set()  # builds' digests and groups
         self._guessed: dict[str, _Pile] = {}  # by job, while its first diagnosis is unchecked
         self._explanations = Explanations()
         self._spot_checked: Counter[tuple[LookAlikes, Traits | None]] = Counter()  # by their needs
@@ -227,6 +233,8 @@ class Backlog:
             guessed.fruitless.discard(job.job)
         if job.guessed_by and job.is_open:
             self._guessed[job.job] = pile
+        if job.state == "done" and not job.doubt:
+            self._with_a_result.add((key.build, job.group))
         pile.is_excused |= job.is_by_skipping or job.freeze == "blamed"
         if job.was_searched:
             pile.note_search(job.job, traits)
@@ -307,9 +315,11 @@ class Backlog:
                 admitted.append(job)
         return admitted
 
-    def _attention_paid_to(self, job: Job) -> tuple[bool, int, int, float, str]:
-        of_group, pile = len(self._searched[job.group]), self._piles[look_alikes_of(job)]
-        return bool(of_group), len(pile.searched), of_group, *_age(job)
+    def _attention_paid_to(self, job: Job) -> tuple[bool, bool, int, int, float, str]:
+        """A violation with no result is an unlisted bug, even if one search of it has failed."""
+        of_group, key = len(self._searched[job.group]), look_alikes_of(job)
+        has_a_result = (key.build, job.group) in self._with_a_result
+        return bool(of_group), has_a_result, len(self._piles[key].searched), of_group, *_age(job)
 
     def may_show_a_new_bug(self, job: Job) -> bool:
         """Whether this search holds a place in front. It loses that once a result explains it."""
@@ -332,7 +342,8 @@ class Backlog:
             piles[look_alikes_of(each.like)].append(each)
         new: list[tuple[Job, bool]] = []
         samples: list[tuple[Job, bool]] = []
-        for key in sorted(piles, key=lambda key: len(self._piles[key].searched)):
+        counts = {key: sum(each.count for each in piles[key]) for key in piles}
+        for key in sorted(piles, key=lambda key: (len(self._piles[key].searched), -counts[key])):
             pile, usable = self._piles[key], [it for it in piles[key] if at_hand[it.like.job]]
             # These wait as jobs, so that the front lane can choose among all that may be new.
             waiting = {it: len(pile.waiting[it]) for it in pile.waiting if self._is_new(key, it)}
@@ -340,7 +351,7 @@ class Backlog:
             unexplained = [it.like for it in usable if self._is_new(key, it.like.traits)]
             unexplained.sort(key=lambda it: (it.traits not in waiting, pile.unlikeness(it.traits)))
             new += [(like, False) for like in unexplained[::-1][: max(wanted, 0)]]
-            packed = sum(each.count for each in piles[key])
+            packed = counts[key]
             is_spot_check = len(pile.searched) >= LISTED_SAMPLES
             for like in islice(self._next_samples(key, usable, packed, may_sample, room), room):
                 samples.append((like, is_spot_check and bool(self.explanation_of(like))))
@@ -426,7 +437,7 @@ class Backlog:
                     fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
                 left_out += jobs
             ranked += [fresh[max(fresh)]] if fresh else []
-        ranked.sort(key=lambda job: (len(self._piles[look_alikes_of(job)].searched), _age(job)))
+        ranked.sort(key=lambda job: (*self._piles[look_alikes_of(job)].attention, _age(job)))
         return sorted(ranked, key=self._rank_as_a_sample), sorted(left_out, key=_age)
 
     def _rank_as_a_sample(self, job: Job) -> int:
@@ -448,6 +459,10 @@ class Backlog:
         if self._lacks_a_second_result(key, job.traits) and not has_had_its_turn:
             return False
         return job.worker_s > _PATIENCE * fmean(self._piles[key].results_s.values())
+
+    def sorts_others(self, job: Job) -> bool:
+        """Whether failures like this one would be counted under their bug once it has a result."""
+        return self._lacks_a_second_result(look_alikes_of(job), job.traits)
 
     def _lacks_a_second_result(self, key: LookAlikes, traits: Traits) -> bool:
         """Whether a result explains such failures, but too few do to count them under its bug."""
