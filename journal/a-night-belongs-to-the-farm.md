@@ -28,9 +28,11 @@ The child keeps no state. Which checks are due follows from the night's record a
 
 A night ends at its time. Replays that are unfinished then leave it unjudged, and the same command has them made again. Bisections change no verdict, so they go on for 20 minutes with nobody waiting. They begin only while no possible new bug is being searched, since their replays would go before that search.
 
+In one night of 144 s on three workers, with one known bug of a toy controller, fuzzing began after 2.8 s. The bug was found gone within 53 s, and the command ended after 133 s, with a pass.
+
 ## Thousands of tiny jobs
 
-That night's bisections made some 2,900 jobs of one replay each. To clear one build takes up to 300 variations of a result, and each was a job. Leaving the variations out would blame the commit that only moved a race, so one job now replays up to 100 of them. Each keeps its own limit of two replays in five for a machine, and its own second witness. And five quick replays steer the bisection, so that only the last build which seems good gets the whole check.
+That night's bisections made some 2,900 jobs of one replay each. To clear one build takes up to 300 variations of a result, and each was a job. Leaving the variations out would blame the commit that only moved a race, so one job now replays up to 100 of them. Each keeps its own limit of two replays in five for a machine, and its own second witness. The check of a narrow race of Kestrel then made 337 replays in 11 jobs, where each of its 293 delays had been one. And five quick replays steer the bisection, so that only the last build which seems good gets the whole check.
 
 ## The topologies
 

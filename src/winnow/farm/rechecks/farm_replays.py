@@ -77,7 +77,7 @@ class FarmReplays:
     ) -> None:
         """Replays that have not ended by `deadline_s`, on the monotonic clock, are inconclusive.
 
-        Whenever a job has ended, `tell` gets the number of its replays.
+        Whenever further replays have ended, `tell` gets their number.
         """
         self._client = client
         self._tell = tell
@@ -223,16 +223,23 @@ class FarmReplays:
             return {each: [_not_made("there was no time left")] * each.times for each in alone}
         jobs: dict[int, Job] = {}
         answers: dict[ReplayRequest, list[Attempt]] = {}
+        told = Counter[int]()
 
         def start(at: int) -> None:
             jobs[at] = self._start(requests[at])
 
+        def tell_of(at: int, job: Job) -> None:
+            ended = job.replays if job.is_open else requests[at].times * len(requests[at].traces)
+            if ended > told[at]:
+                self._tell(ended - told[at])
+                told[at] = ended
+
         with self._cancelled_by_ctrl_c(jobs.values()):
             with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as threads:
                 list(threads.map(start, range(len(requests))))
-            for at, job in self._as_they_end(jobs):
+            for at, job in self._as_they_end(jobs, tell_of):
                 answers.update(self._answers_of(job, requests[at]))
-                self._tell(requests[at].times * len(requests[at].traces))
+                tell_of(at, job)
         return answers
 
     def _answers_of(
@@ -302,7 +309,9 @@ class FarmReplays:
     def _ended(self, job: Job) -> Job:
         return next(self._as_they_end({0: job}))[1]
 
-    def _as_they_end(self, jobs: Mapping[int, Job]) -> Iterator[tuple[int, Job]]:
+    def _as_they_end(
+        self, jobs: Mapping[int, Job], while_open: Callable[[int, Job], None] = lambda *_: None
+    ) -> Iterator[tuple[int, Job]]:
         """Waits for the jobs, through any outage of the farm. At the deadline it cancels them."""
         waiting, pause_s = deque(jobs.items()), _SHORTEST_PAUSE_S
         while waiting:
@@ -318,6 +327,7 @@ class FarmReplays:
             elif time.monotonic() > self.deadline_s:
                 yield key, self._client.cancel(job.job)
             else:
+                while_open(key, job)
                 # One that has begun may be a long one, and those behind it may end first.
                 waiting.insert(len(waiting) if job.state == "running" else 0, (key, job))
                 time.sleep(pause_s)
