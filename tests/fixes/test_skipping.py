@@ -52,9 +52,18 @@ class TwoClocks:
         return check_build([trace], trace.cover.header.target, self, Assurance()).verdict
 
 
-def test_a_true_fix_waits_out_a_long_grace_only_once() -> None:
+def test_a_true_fix_waits_out_a_long_grace_only_on_the_new_build() -> None:
     site = TwoClocks(ALWAYS, SOUND)
-    assert (site.verdict_on(_trace(60)), site.in_real_time) == ("fixed", 1)
+    assert (site.verdict_on(_trace(60)), site.in_real_time) == ("fixed", 7)
+
+
+@pytest.mark.parametrize("old_rate", [1.0, 0.4])
+def test_the_rate_that_a_verdict_rules_out_holds_in_real_time_too(old_rate: float) -> None:
+    trace, old = _trace(60, skipped_s=60), (old_rate, old_rate)
+    passed = check_build([trace], trace.cover.header.target, TwoClocks(old, SOUND), Assurance())
+    assert "(under 49% of replays)" in passed.reason
+    site = TwoClocks(old, (0.0, 0.6))
+    assert sum(site.verdict_on(trace) == "fixed" for _ in range(20)) == 0
 
 
 def test_a_trace_with_little_idle_time_skips_none() -> None:

@@ -38,7 +38,8 @@ replays them only when something has gone wrong on the new one:
   in some real seconds.
 
 Idle time is skipped on both builds, if the recording or the old build shows that the bug comes
-with that. The new build must then pass the result in real time too, which is one more neighbour.
+with that. The new build must then pass the result in real time too, as often as it would have to if
+the bug came every time. A change may have hidden the bug only from skipping.
 
 A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
 It judges by the same rules, and takes two rounds for a dependable result.
@@ -255,8 +256,9 @@ class BugCheck:
             return max(pairs, assurance.least_clean, to_count)
         if not self._is_needed(trial):
             return 0
-        if trial.kind == "real-time" and not any(it.skipped_s for it in self._result.of_new):
-            return 0
+        if trial.kind == "real-time":
+            is_needed = any(each.skipped_s for each in self._result.of_new)
+            return is_needed * max(assurance.hits_needed, assurance.least_clean, to_count)
         if trial.kind == "longer-ending":
             # On a crowded machine it may never count. The verdict then names a shorter ending.
             spoilt = (each for each in trial.new if each.outcome == "inconclusive")
@@ -313,7 +315,9 @@ class BugCheck:
         """Says what a verdict of "fixed" does not cover."""
         yield from evidence.what_was_judged(self._result.check, self._result.of_new)
         measured = [each for each in self._trials if each.is_measured]
-        rate = self._assurance.rate_seen_in(min(each.chances_in(each.of_new) for each in measured))
+        counting = [*measured, *(each for each in self._others if each.kind == "real-time")]
+        chances = (each.chances_in(each.of_new) for each in counting)
+        rate = self._assurance.rate_seen_in(min(filter(None, chances)))
         yield (
             f"a bug that has only become rarer (under {math.ceil(100 * rate)}% of replays), or "
             "needs more inputs, may be left"
@@ -324,6 +328,9 @@ class BugCheck:
                 f"so may one that always came less than once in {_RAREST_ONE_IN} replays of the "
                 f"{' or the '.join(rare)}"
             )
+        traces = (each for each in self._others if each.result is None)
+        if skipped := [each.name for each in traces if any(it.skipped_s for it in each.of_new)]:
+            yield f"so may one that needs both real time and the {' or the '.join(skipped)}"
         if delays := sum(each.kind == "one-of-many-delays" for each in self._others if each.new):
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
         if longest_s := max(map(_ending_survived_s, self._trials)):
