@@ -21,4 +21,17 @@ In each of the last two, the heaviest and longest tests start first. That order 
 - The tests of a large ledger had been measured while their fixture was failing, and got half a core each. They ran last, and one missed its deadline. Their rows, and those of a few other slow tests, were raised by hand, and the whole was not timed again.
 - The search of OVN took 573 s of its 600 on four cores. It runs two jobs, so it now has two cores, and its limit for two cores. It took 660 s there.
 
+## On a host that is three times slower
+
+Fourteen tests failed on such a host, and none of the heavy ones had become slower than its row in the table of costs. They had only lacked room.
+
+| Cause | Change |
+|---|---|
+| The check of a fix ran one replay at a time, in real time | [It skips idle time, on every core](a-check-that-skips-time.md). The morning's guide went from 262 s to 132 s, and the slowest test of a judge from 447 s to two of 48 s and 31 s |
+| An idle local farm takes over half a core. Three copies of one test on two cores, which is such a host, starved nearly every replay, and their workers rested for up to 99 s at a time. None had a first result after three minutes, where one alone ends in 58 s | Tests that make many replays on a farm have four cores. The idle nodes' cost itself remains |
+| A run of the farm's check played three or four long rounds under one limit of time. A profile of a coordinator and of a blob server showed no hot spot | `catching-up` (230 s) and `one-key` (299 s) are each played in two halves, with the same seeds and faults. A round no longer meets the stores that the other half has wiped |
+| Spin's verifier was compiled with `-O1`, and packed each state | `-O2 -DNOCOMP` reached the first million states in 8.7 s, against 14 s |
+
+The first round that stood in for another waited for 200 traces, and so took as long as the round that it replaced.
+
 **What is left.** Packing alone cannot reach 20 minutes. The tests must use less CPU, by sharing farms and recorded traces, and by cheaper replays and checks of fixes.

@@ -40,6 +40,17 @@ _UNDER_LOAD = (
     "tests/chaos/test_promises.py",
     "tests/farm/operate/test_operating.py",
 )
+# These wait for many replays on a farm. On a machine that is three times slower, the farm's idle
+# nodes alone fill two cores. Its workers then find their replays starved, and rest for minutes.
+_REPLAYING_ON_A_FARM = (
+    "tests/cli/farm/test_hidden_bugs.py::",
+    "tests/cli/farm/test_night.py::test_a_night_ends",
+    "tests/cli/farm/test_night_status.py::",
+    "tests/cli/farm/test_stored_builds.py::",
+    "tests/cli/test_forms.py::",
+    "tests/docs/test_guides.py::test_its_commands_run[docs/",
+)
+_MANY_REPLAYS_S = 45
 
 
 class Cost(NamedTuple):
@@ -98,7 +109,8 @@ def _cost_of(name: str, tests: list[Measured]) -> Cost:
     seconds = max(math.ceil(sum(test.seconds for test in tests)), 1)
     children_cores = sum(test.children_cpu_s for test in tests) / seconds
     own_cores = sum(test.own_cpu_s for test in tests) / seconds
-    if children_cores > 2.5 or name.startswith(_UNDER_LOAD):
+    is_on_a_farm = name.startswith(_REPLAYING_ON_A_FARM) and seconds >= _MANY_REPLAYS_S
+    if children_cores > 2.5 or name.startswith(_UNDER_LOAD) or is_on_a_farm:
         return Cost(MOST_CORES, seconds)
     if children_cores > 0.8 or name.startswith(_UNMEASURED + _OVERLOADING):
         return Cost(2, seconds)
