@@ -1,4 +1,6 @@
 import socket
+import time
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -6,7 +8,11 @@ import pytest
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.frontend.api.served import served
 from tests.minimize.planted import Bug
+from winnow.farm import client as client_module
 from winnow.farm.client import Client, RefusedError, UnknownError
+from winnow.farm.frontend.api import intake
+from winnow.farm.intake.desk import Frontend
+from winnow.farm.intake.shapes import ApiError
 from winnow.farm.storage.access.interface import UnknownOutcomeError
 
 TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
@@ -69,3 +75,34 @@ def test_a_refusal_after_a_lost_answer_is_unknown_until_the_key_settles_it(
             client.submit(TRACE, "another key")
         farm.storage.faults.cut_off = False
         assert [client.submit(TRACE, "key").job] == [job.job for job in client.jobs()]
+
+
+def test_searches_that_are_pushed_back_are_asked_to_return_one_by_one(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    pauses_s, submit = list[float](), Frontend.submit
+
+    async def push_back_twice(*arguments: Any) -> object:
+        if len(pauses_s) < 2:
+            raise ApiError("busy", "more is arriving than can be saved")
+        return await submit(*arguments)
+
+    monkeypatch.setattr(intake, "RETURN_EVERY_S", 14.0)
+    monkeypatch.setattr(Frontend, "submit", push_back_twice)
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=pauses_s.append)
+    monkeypatch.setattr(client_module, "time", clock)
+    with served() as farm:
+        assert Client([farm.url], "s").submit(TRACE).job
+    assert 13 <= pauses_s[0] <= 15 < pauses_s[1] <= 28
+
+
+def test_a_coordinator_that_is_late_with_its_handshake_is_waited_for(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(client_module, "CHOOSE_WITHIN_S", 0.2)
+    with socket.create_server(("127.0.0.1", 0)) as swamped:
+        client = Client([_url_of(swamped).replace("http", "https")], "s", patience_s=2)
+        began_s = time.monotonic()
+        with pytest.raises(RefusedError, match="handshake"):
+            client.farm()
+    assert time.monotonic() - began_s >= 2

@@ -361,6 +361,7 @@ class Client:
         may_have_landed = was_busy = False
         pause_s = 0.1
         while True:
+            asked_s = 0.0
             try:
                 return self._try(call)
             except _TryAgainError as error:
@@ -368,13 +369,16 @@ class Client:
                 if isinstance(error, _BusyError):
                     was_busy = True
                     give_up_s = min(time.monotonic() + self._patience_s, last_chance_s)
+                    asked_s = error.retry_after_s
                 if time.monotonic() > give_up_s:
                     raise (UnknownError if may_have_landed else RefusedError)(str(error)) from None
             except RefusedError as error:
                 if may_have_landed:
                     raise UnknownError(f"an answer was lost, and since then: {error}") from None
                 raise
-            time.sleep(random.uniform(0, pause_s))
+            time.sleep(
+                random.uniform(asked_s - 1, asked_s) if asked_s > 1 else random.uniform(0, pause_s)
+            )
             pause_s = min(2 * pause_s, LONGEST_PAUSE_IF_BUSY_S if was_busy else LONGEST_PAUSE_S)
 
     def _try(self, call: _Call) -> bytes:
@@ -451,8 +455,9 @@ class Client:
             has_hung_up = isinstance(error, httpx.RemoteProtocolError | httpx.ReadError)
             if has_hung_up and httpx.URL(url).scheme == "http":
                 text = f"{text.rstrip('.')}, so if it has TLS, write https://"
-            kind = _SilenceError if isinstance(error, httpx.ReadTimeout) else _TryAgainError
-            raise kind(text, was_sent) from error
+            is_in_tls = isinstance(error, httpx.ConnectTimeout) and "handshake" in str(error)
+            is_silent = is_in_tls or isinstance(error, httpx.ReadTimeout)
+            raise (_SilenceError if is_silent else _TryAgainError)(text, was_sent) from error
         if response.is_success:
             return response.content
         try:
@@ -460,7 +465,7 @@ class Client:
         except (msgspec.DecodeError, UnicodeError):
             raise _TryAgainError(f"{url} answered with {response.status_code}", True) from None
         if problem.code == "busy":
-            raise _BusyError(problem.error)
+            raise _BusyError(problem.error, response.headers.get("Retry-After", ""))
         if problem.code in ("recovering", "unknown"):
             raise _NotYetError(problem.error, problem.code == "unknown")
         if problem.code in ("no-token", "not-allowed"):
@@ -476,6 +481,12 @@ class _NotYetError(_TryAgainError):
 
 class _BusyError(_NotYetError):
     """A coordinator answered that more is arriving than it can take."""
+
+    def __init__(self, text: str, retry_after: str) -> None:
+        super().__init__(text)
+        self.retry_after_s = (
+            min(float(retry_after), PATIENCE_S / 2) if retry_after.isdecimal() else 0
+        )
 
 
 class _SilenceError(_TryAgainError):

@@ -25,6 +25,7 @@ from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.runtime import expiry, service
+from winnow.farm.runtime.accepting import Acceptor
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
@@ -34,6 +35,7 @@ from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
+BACKLOG = 2048
 DAY_S = 86400
 # A trace is saved a moment before the job that protects it from deletion, so it must last that
 # long.
@@ -49,6 +51,12 @@ SWITCH_THREADS_EVERY_S = 0.0005
 
 
 class _Server(uvicorn.Server):
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Keeps its one socket from uvicorn, since an `Acceptor` takes the connections."""
+        (self._listener,) = sockets or ()
+        self._listener.listen(BACKLOG)
+        await super().startup([])
+
     @contextlib.contextmanager
     def capture_signals(self) -> Iterator[None]:
         """Turns uvicorn's graceful shutdown off. Clients must cope with a sudden end anyway."""
@@ -58,11 +66,11 @@ class _Server(uvicorn.Server):
         """Hangs up as it ends. Otherwise uvicorn would answer each request that is cancelled with
         500, although it may have made a job.
         """
+        new_protocol = partial(GuardedProtocol, self.config, self.server_state, {})
+        acceptor = Acceptor(self._listener, new_protocol, self.config.ssl)
         try:
-            await super().main_loop()
+            await keep_running(super().main_loop(), acceptor.run())
         finally:
-            for listening in self.servers:
-                listening.close()
             for connection in [*self.server_state.connections]:
                 connection.transport.abort()
 
@@ -159,7 +167,7 @@ def _listen(config: CoordinatorConfig, config_path: Path, name: str) -> socket.s
     host, port = config.listen or addresses[name].host, addresses[name].port
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        return socket.create_server((host, port), family=family, backlog=2048)
+        return socket.create_server((host, port), family=family, backlog=BACKLOG)
     except OSError as error:
         raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
 

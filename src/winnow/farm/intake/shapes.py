@@ -40,9 +40,10 @@ STATUS_OF = {
 class ApiError(Exception):
     """Ends a request with one of the codes of STATUS_OF, and a text for the user."""
 
-    def __init__(self, code: str, text: str) -> None:
+    def __init__(self, code: str, text: str, retry_after_s: int = 1) -> None:
         super().__init__(text)
         self.code = code
+        self.retry_after_s = retry_after_s
 
 
 class Problem(Struct, frozen=True):

@@ -57,8 +57,11 @@ def _exit_if_a_task_failed(loop: asyncio.AbstractEventLoop, context: dict[str, A
     """The event loop's error handler, which ends the process if an essential background task
     failed.
 
-    It logs every error. It exits at once, since a clean-up could hang.
+    It logs every other error. It exits at once, since a clean-up could hang.
     """
+    # This is how uvloop tells of a TLS peer that has hung up before it got its answer.
+    if "transport" in context and str(context.get("exception")).endswith("the handler is closed"):
+        return
     loop.default_exception_handler(context)
     if context["message"] == TASK_FAILED:
         os._exit(1)

@@ -90,7 +90,7 @@ async def _report(request: Request, error: Exception) -> Response:
     if isinstance(error, HTTPException):
         response.headers.update(error.headers or {})
     if problem.code in ("busy", "recovering"):
-        response.headers["Retry-After"] = "1"
+        response.headers["Retry-After"] = str(problem.retry_after_s)
     if problem.code == "no-token":
         response.headers["WWW-Authenticate"] = "Bearer"
     return response

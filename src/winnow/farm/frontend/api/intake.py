@@ -1,6 +1,8 @@
 """Receives the bodies of requests, and bounds the memory that they take together."""
 
 import asyncio
+import math
+import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext
 
@@ -20,6 +22,9 @@ WAIT_FOR_ROOM_S = 1.0
 ROOM_FOR_SEARCHES_BYTES = ROOM_BYTES - 32 * 2**20
 SEARCHES_SAVED_AT_ONCE = 32  # others that have found room wait for their turn
 WAIT_FOR_A_TURN_S = 8.0  # well short of the time after which a client sends its trace again
+# Searches that are pushed back are asked to return one by one, at about the rate at which they can
+# be saved. Thousands that each tried every few seconds would leave no time to save any.
+RETURN_EVERY_S, LATEST_RETURN_S = 0.02, 30.0
 # An upload that stalls for this long, or is slower than this, is dropped to free its room.
 STALL_S = 10.0
 SLOWEST_BYTES_PER_S = 100_000
@@ -35,6 +40,7 @@ class Intake:
         self._room = _Room(ROOM_BYTES)
         self._room_for_searches = _Room(ROOM_FOR_SEARCHES_BYTES)
         self._turns = asyncio.Semaphore(SEARCHES_SAVED_AT_ONCE)
+        self._last_return_s = -math.inf
 
     @asynccontextmanager
     async def body(
@@ -46,10 +52,23 @@ class Intake:
         if size_bytes > limit_bytes:
             raise _too_large(limit_bytes)
         its_part = self._room_for_searches.taken if is_an_ordinary_search else nullcontext
-        async with its_part(size_bytes), self._room.taken(size_bytes):
-            data = b"".join([piece async for piece in receive(request, size_bytes)])
-            async with self._turn_of_a_search() if is_an_ordinary_search else nullcontext():
-                yield data
+        try:
+            async with its_part(size_bytes), self._room.taken(size_bytes):
+                data = b"".join([piece async for piece in receive(request, size_bytes)])
+                async with self._turn_of_a_search() if is_an_ordinary_search else nullcontext():
+                    yield data
+        except ApiError as error:
+            if error.code == "busy" and is_an_ordinary_search:
+                error.retry_after_s = self._book_a_return()
+            raise
+
+    def _book_a_return(self) -> int:
+        """In how many seconds the next search that is pushed back should come again."""
+        now_s = asyncio.get_running_loop().time()
+        if self._last_return_s - now_s > LATEST_RETURN_S:
+            return round(LATEST_RETURN_S * random.uniform(0.5, 1))
+        self._last_return_s = max(self._last_return_s, now_s) + RETURN_EVERY_S
+        return math.ceil(self._last_return_s - now_s)
 
     @asynccontextmanager
     async def _turn_of_a_search(self) -> AsyncIterator[None]:

@@ -1,0 +1,36 @@
+import asyncio
+import socket
+import ssl
+from contextlib import ExitStack
+
+import pytest
+
+from winnow.farm.runtime.accepting import Acceptor
+from winnow.farm.runtime.tasks import stop
+
+pytestmark = pytest.mark.anyio
+
+
+async def test_the_newest_connection_goes_first_and_one_that_has_left_gets_no_handshake(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    begun, first_has_begun = list[int](), asyncio.Event()
+
+    async def note(_: object, connection: socket.socket, **__: object) -> None:
+        with connection:
+            begun.append(connection.getpeername()[1])
+        if begun[-1] == ports[1]:
+            first_has_begun.set()
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "connect_accepted_socket", note)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        address = listener.getsockname()
+        clients = [stack.enter_context(socket.create_connection(address)) for _ in range(5)]
+        ports = [client.getsockname()[1] for client in clients]
+        clients[0].close()
+        clients[3].close()
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        accepting = asyncio.create_task(Acceptor(listener, asyncio.Protocol, tls).run())
+        await asyncio.wait_for(first_has_begun.wait(), 60)
+        await stop(accepting)
+    assert begun == [ports[4], ports[2], ports[1]]
