@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from chaos.edits import EARLY_RESULTS, HASTE, SHORT_TURNS, edited_copy
+from chaos.edits import EARLY_RESULTS, FAMILIES, HASTE, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, HALF, LIGHT, NIGHTS
@@ -60,6 +60,7 @@ def _arguments() -> argparse.Namespace:
         help="those past six hold only blobs",
     )
     parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
+    parser.add_argument("--families", action="store_true", help="two processes a coordinator")
     parser.add_argument("--tls", action="store_true", help="on every connection")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
@@ -79,7 +80,7 @@ def main() -> int:
     mix = next((each for name, each in mixes.items() if getattr(arguments, name)), FULL)
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket, arguments.tls)
     edits = SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results
-    if edits := edits + HASTE * arguments.haste:
+    if edits := edits + HASTE * arguments.haste + FAMILIES * arguments.families:
         edited_copy(edits, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")
     last = ["back-up-among-faults"] if arguments.restore else []

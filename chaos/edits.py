@@ -43,6 +43,12 @@ HASTE = (
     Edit("farm/packs/counts.py", "_LISTED_ALIKE = ", "_LISTED_ALIKE = 0  # was "),
 )
 
+# Coordinators start further processes only on a farm of over 150 workers. With this, each has one.
+FAMILIES = (
+    Edit("farm/coordinator/processes.py", "\nMOST_PROCESSES = ", "\nMOST_PROCESSES = 1  # was "),
+    Edit("farm/coordinator/processes.py", "FOR_A_PROCESS = ", "FOR_A_PROCESS = 0.01  # was "),
+)
+
 
 def edited_copy(edits: tuple[Edit, ...], folder: Path) -> None:
     package = folder / "winnow"

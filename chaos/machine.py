@@ -105,6 +105,10 @@ class Machine:
         with self._lock:
             return pids_of(self._process.pid, part) if self._process else []
 
+    def descendants(self) -> list[int]:
+        with self._lock:
+            return _descendants(self._process.pid) if self._process else []
+
     def watch_for(self, words: bytes) -> Callable[[], bool]:
         """Gives a function that says whether the node has logged these words since now.
 

@@ -11,6 +11,7 @@ from chaos.aimed import (
     clocks,
     credentials,
     epochs,
+    families,
     fixes,
     greedy,
     half_lost,
@@ -285,6 +286,11 @@ PLOTS = {
     "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True),
     "replace-two-stores": Plot(zones.replace_two_running_stores, needs_root=True),
     "split-in-halves": Plot(zones.split_in_halves, needs_root=True),
+    # These four need `--families`.
+    "kill-further-processes": Plot(families.kill_further_processes, is_long=True),
+    "freeze-further-processes": Plot(families.freeze_further_processes, is_long=True),
+    "freeze-first-processes": Plot(families.freeze_first_processes, is_long=True),
+    "harry-processes": Plot(families.harry_processes, is_long=True),
     "run-nights-in-a-row": Plot(nights.run_nights_in_a_row),
     "fail-after-a-fix": Plot(fixes.submit_an_old_failure_of_a_fixed_bug, is_long=True),
 }

@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 
 import winnow
-from chaos.edits import EARLY_RESULTS, SHORT_TURNS
+from chaos.edits import EARLY_RESULTS, FAMILIES, SHORT_TURNS
 from chaos.sabotage import SABOTAGES
 
 EDITS = {name: sabotage.edits for name, sabotage in SABOTAGES.items()}
-EDITS |= {"turns": SHORT_TURNS, "early results": EARLY_RESULTS}
+EDITS |= {"turns": SHORT_TURNS, "early results": EARLY_RESULTS, "families": FAMILIES}
 UNDEFINED_NAMES = ("ruff", "check", "--isolated", "--target-version=py311", "--select=F821", "-")
 
 
