@@ -28,9 +28,39 @@ Of those 40 ms, 16 went to checking the trace's cover. That takes 7 ms, mostly f
 
 The hash of a topology that has passed its check is now remembered. That helps only when traces share a topology, as a night's do, and as all of this benchmark's do.
 
+## 10 GB a minute is not held within 1 s
+
+Beside the same searches, 99% were acknowledged within 14.0, 7.7 and 5.0 s with three coordinators, on a host that was short of CPU, and within 4.1, 1.9 and 1.2 s with six.
+A first process spends 17 s on a GB, so that rate fills three. Its profile is flat: 37% in the interpreter, 23% in TLS and hashes, 18% in copying and allocating, and 11% in the kernel.
+Remembering the targets that have passed, and hashing a trace once and not twice, would gain about 12% together, and were not built. The larger step is for a client to send its bytes to the stores itself, or for one store to pass them on.
+
+## A crowd of new clients
+
+`python -m bench.farm.stampede --tls` has 4,992 clients each submit 0.5 MB at once to three coordinators. Nine in ten were refused at once, since a client took a handshake that was 3.6 s late for a farm that is down.
+
+| On four cores, with 1,500 clients and one coordinator; one run each | Traces that failed | 90% of statuses from new clients |
+|---|---|---|
+| Before | 1,260 | failed |
+| A late handshake is waited for, and `Retry-After` spreads the returns | 1,252 | 61 s |
+| **And the newest connection goes first, and none that has hung up** | 0 | 0.93 s |
+
+So patience alone gained nothing. The kernel's queue held 2,048 connections, whose handshakes took longer than any client waits, so the coordinator made nearly all of them for nobody. `Retry-After` was not measured by itself.
+
+| On 32 cores, three runs in turns | Before | After |
+|---|---|---|
+| Traces that failed | 4,493; 4,476; 4,515 | **6**; 0; 0 |
+| 99% were in after | never | 78, 71, 67 s |
+| 99% of statuses on open connections | 0.19, 0.22, 0.25 s | 0.43, 0.38, 0.40 s |
+| Statuses from new clients | a fifth failed | none failed; 90% within 4.3 s, and 99% within **16, 16 and 12 s** |
+
+A new client still competes with the crowd for handshakes, and one may lose for a whole minute. This machine's OpenSSL prefers P-384, with which a handshake costs the server 3.5 ms. That setting is the operator's.
+The cost is that a command now takes a minute to give up on frozen coordinators with TLS, as it already did without.
+
 ## What the stores spend
 
 `python -m bench.farm.costs --tls`, with 2 GB a minute for 12 s, three runs in turns. `perf` gave 44% of the blob servers' time to the interpreter, and 15% to TLS and hashes, so it was not the bytes.
+
+The ledgers add 19 to 20 s, in five rounds for each upload, which were left as they are. They share rounds as the traffic grows.
 
 | CPU-seconds for a GB | Before | After |
 |---|---|---|
@@ -41,6 +71,7 @@ Every upload changes a listing, so each store compared all 16 with five others e
 Much of the rest does not grow with the traffic: each store reads its copies back in up to a twentieth of a core, which at this rate is up to 9 s for a GB. That is how damage is found, and it stays.
 
 An idle farm's cost is flat in a profile. It is some 200 small messages a second, by which nodes find out who has failed. Coordinators now ask a store that serves twice a second and not four times, and stores probe healthy routes half as often. No limit on a silence has changed.
+**That gained little:** 0.73, 0.82 and 0.81 cores, against 0.92, 0.82 and 0.82 at another time on the same host. What is left is mostly the voters' heartbeats, and fewer of those would leave less slack.
 
 **uvloop in the ledger's process was tried again, and dropped again.** With it and the slower reports, the idle ledgers took 0.28 to 0.32 cores against 0.38 to 0.42. But a store redials its own NATS server, and under uvloop [nats-py's writer can die unnoticed](where-recovery-went-slow.md).
 
