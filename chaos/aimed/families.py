@@ -1,6 +1,6 @@
 """Plots against single processes of coordinators that have started further ones.
 
-Each process holds its jobs, or the clients, by itself, and all the others of its machine keep running.
+Each process has its jobs or the clients to itself, and the others of its machine keep running.
 """
 
 import re
