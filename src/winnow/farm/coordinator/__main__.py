@@ -53,7 +53,7 @@ SWITCH_THREADS_EVERY_S = 0.0005
 class _Server(uvicorn.Server):
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         """Keeps its one socket from uvicorn, since an `Acceptor` takes the connections."""
-        (self._listener,) = sockets or ()
+        (self._listener,) = sockets or []
         self._listener.listen(BACKLOG)
         await super().startup([])
 
