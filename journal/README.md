@@ -14,6 +14,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Replaying beside a store, and what each rule is worth](replaying-beside-a-store.md)
 - [The author's own words, and rounds](own-words-and-rounds.md)
 - [The controller's seeds](the-controllers-seeds.md)
+- [Steered runs: a seed for deliveries, starts and random numbers](steered-runs.md)
 - [Steering timers](steering-timers.md)
 - [Deciding elections, and which rules of replay earn their place](deciding-elections.md)
 - [Skipping idle time](skipping-idle-time.md)

@@ -3,17 +3,19 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.testbed.processes.test_several_processes import target_of
 from tests.testbed.toys import LINK_DOWN, RING, all_of, run, toy
 from winnow.fuzz import campaign
 from winnow.replay.driver import Replayer
+from winnow.testbed.clock import skipping
 from winnow.testbed.errors import StartError
 from winnow.testbed.options import Options
 from winnow.trace.events import Connection, StateChange, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.seeds import STEERING, Seed, steering_seed_in
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import HITLESS, Target
 
 # Each claimant works for a random time, and the store logs whose claim it reads next.
 RACE = """
@@ -80,6 +82,16 @@ def test_a_replay_goes_as_its_steered_recording_did_on_either_clock(
         assert course_of(read_trace(tmp_path / "log")) == (claims, calls)
 
 
+def test_turns_are_taken_on_a_machine_with_no_timekeeper_too(
+    tmp_path: Path, target: Target, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    traced = course_of(run(tmp_path, target, steered_by(5)))
+    monkeypatch.setattr(skipping, "TIMEKEEPER", tmp_path / "missing")
+    untraced = run(tmp_path, target, steered_by(5))
+    assert untraced.summary.why_real_time
+    assert course_of(untraced) == traced
+
+
 def test_another_seed_decides_otherwise(tmp_path: Path, target: Target) -> None:
     one, other = (course_of(run(tmp_path, target, steered_by(seed))) for seed in (5, 6))
     assert one[0] != other[0] and one[1] != other[1]
@@ -109,11 +121,13 @@ def test_most_runs_beside_a_store_are_steered_and_some_are_not(
     assert 5 <= seeds_fuzzed_with(monkeypatch, target, Options()).count(None) <= 15
 
 
-def test_no_run_is_steered_without_a_second_process_or_in_real_time(
+def test_no_run_is_steered_without_a_second_process_in_real_time_or_if_outages_count(
     monkeypatch: pytest.MonkeyPatch, target: Target
 ) -> None:
     assert not any(seeds_fuzzed_with(monkeypatch, toy(3), Options()))
     assert not any(seeds_fuzzed_with(monkeypatch, target, Options(real_time=True)))
+    timed = replace(target, check=replace(target.check, invariants=(HITLESS,)))
+    assert not any(seeds_fuzzed_with(monkeypatch, timed, Options()))
 
 
 def test_a_start_that_fails_only_when_steered_is_not_blamed_on_the_controller(

@@ -19,7 +19,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import STEERING, Seed, with_the_rest_drawn
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import HITLESS, Target
 from winnow.trace.topologies.topology import Topology
 
 _SHARE_OF_RUNS_WITH_ONE_SEED = 0.75
@@ -97,7 +97,8 @@ def _steering_for(target: Target, seed: int) -> Seed | None:
     no ordering decides. Turns hide a race that needs two messages at once, so some runs take none.
     """
     chance = random.Random(f"steering {seed}")
-    is_steerable = target.processes and target.controls_switches
+    is_timed = HITLESS in target.check.invariants  # the waits for turns would count as outages
+    is_steerable = target.processes and target.controls_switches and not is_timed
     if not (is_steerable and chance.random() < _SHARE_OF_STEERED_RUNS):
         return None
     return with_the_rest_drawn((), [STEERING], 1, chance)[0]
