@@ -18,7 +18,8 @@ All three that did not hit were of `half-handshake`, and one on each side was [i
 The first form was also run on a quiet AMD EPYC, with seed 301, three times in turns. There 15 traces of Kestrel went from medians of 39, 37 and 30 s to 26, 23 and 24 s, and hit 40 times in 45 against 44. Nine of Heron, of 20,000 events, went from 14 to 18 s to about 5.3 s, and hit 26 times in 27 against 24.
 
 **Small replays and fuzzing gain nothing** (`bench.own_cpu`, seed 7312). A small replay took 743, 751 and 819 ms before, and takes 713, 758 and 817. A fuzzed event cost 5 to 11% more in a first three pairs. In eight further runs each, it cost 125 to 142 µs before and 123 to 142 after.
-No whole search was timed both ways on a real controller.
+
+One whole search was timed both ways, once each: `winnow minimize --jobs 4` on Kestrel's `crowded-bucket` (seed 6), whose cause no guess finds. It took 225 s before, and 121 s with overlapping. Searches differ much by chance, and on a farm of four workers that shared those cores with its stores, the second took 158 s.
 
 ## The roofline
 
