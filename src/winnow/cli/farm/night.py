@@ -2,6 +2,7 @@
 
 import os
 import random
+import shlex
 import sys
 import time
 from collections import Counter
@@ -91,7 +92,8 @@ def night(
     from winnow.trace.topologies.topology_file import load_topology
 
     if detach and junit:
-        raise BadInputError("--junit needs the verdict (repeat the command later without --detach)")
+        advice = "repeat the command later without --detach, and with the night's --key"
+        raise BadInputError(f"--junit needs the verdict ({advice})")
     began_s = time.monotonic()
     target = options.load_target_with(target_path, env, build, upgrade_from)
     target = options.with_weights(target, weight)
@@ -110,7 +112,11 @@ def night(
     request = NightRequest(target, topologies, left_s, seed, events, count, terms, with_checks=True)
     job = client.start_night(request, digest)
     if detach:
-        text = f"{_where(job)}\nFollow it with `winnow status {job.job} --wait`."
+        text = (
+            f"{_where(job)}\nFollow it with `winnow status {job.job} --wait`, which exits with 0 "
+            "whatever the verdict.\nFor the night's exit status, repeat this command on this "
+            f"build, with `--key {shlex.quote(name)}` in place of --detach."
+        )
         finish(text, {"job": job.job, "build": job.build, "seed": seed, "key": name})
     report = _follow(client, job)
     verdict, seconds = report.verdict, time.monotonic() - began_s
