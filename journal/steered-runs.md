@@ -53,7 +53,7 @@ An audit is four replays with only the recorded bug on and idle time skipped, an
 | Recorded bug | Old | Steered |
 |---|---|---|
 | `vanished-predecessor` | 6 events in 261 s | 6 events in 284 s |
-| `unsent-delete` | **no result** | 4 events in 267 s; 4 in 288 s, with a doubt |
+| `unsent-delete` | **no result**; 4 events in 262 s | 4 events in 267 s; 4 in 288 s, with a doubt |
 | `watch-gap` | **no result** | 7 events in 274 s |
 
 Every result came back 4 times in 4, and none failed the correct build. Each search made only 10 to 28 replays, and ended because its time ran out.
@@ -80,6 +80,9 @@ Two of the steered results need no seed. The other two name it, and say that the
 | A fault overtakes a message that was only waiting for its turn | All waiting messages go before an input, and a channel's go before it closes |
 | Replicas pass each other a time, to draw the same numbers from it | The same seed always gets the same replacement, in all processes |
 | The waits count as an outage | A target with `hitless` is not steered |
+
+**We missed one danger: a false "fixed".** An independent check planted a bug that comes at 8% of starts, which got a steered result of 5 in 5. The same bug with one more harmless draw passed those replays,
+since they are all one sample, and in 1 of 7 checks it passed the 26 with fresh seeds too. Now the old build must fail seven times without the seed, or the check is inconclusive. So a true fix of so rare a bug cannot be confirmed, as before.
 
 ## Winnow's share of the CPU
 

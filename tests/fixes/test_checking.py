@@ -194,6 +194,23 @@ def test_fresh_seeds_are_drawn_several_times_though_the_machine_spoils_every_cle
     assert check.report().verdict == "still-there"
 
 
+@pytest.mark.parametrize(("one_in", "verdict"), [(1, "fixed"), (5, "fixed"), (12, "inconclusive")])
+def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unsteered(
+    one_in: int, verdict: str
+) -> None:
+    result = PairedReplays("result", RECORDED)
+    unsteered = PairedReplays(
+        "result with other seeds", RECORDED, result, True, lacks_steering=True
+    )
+    check = BugCheck([result, unsteered], Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            is_hit = is_old and (trial is result or len(trial.old) % one_in == 0)
+            (trial.old if is_old else trial.new).append(HIT if is_hit else CLEAN)
+    assert check.report().verdict == verdict
+    assert len(unsteered.new) < 50
+
+
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:
     hit = Attempt("reproduced", "", tally=Tally(matched=1, orderings_met=("1.after", "2.0")))
     clean = Attempt("missed", "", tally=Tally(matched=1, orderings_met=("1.after",)))

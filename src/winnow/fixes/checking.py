@@ -15,6 +15,9 @@ recording that it came from, or of the other minimized traces of the same bug. E
 *measured* by the same rule. If the old build seldom fails in one, it is replayed so often that a
 bug which comes once in five replays would show.
 
+The replays of a steered result are nearly one run, which any change to the build may turn into a
+clean one. So the old build must have its seven hits without that seed too.
+
 The result's *neighbours* are copies with slightly different timing. They search for a bug that has
 moved, and each is replayed so often that a bug with the result's rate would show in it. A neighbour
 may meet another bug with the very same violation. Its hit is put down to that only if its diagnosis
@@ -251,7 +254,8 @@ class BugCheck:
             to_count = _TO_COMPARE_RATES * assurance.replays_to_see(1 / PATIENCE)
         if trial.is_measured:
             pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
-            if trial is not self._result:
+            is_too_rare = is_futile(trial.chances_in(old), count(old).reproduced)
+            if trial is not self._result and (is_too_rare or not trial.lacks_steering):
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean, to_count)
         if not self._is_needed(trial):
@@ -394,6 +398,11 @@ class BugCheck:
         why = count(new).complaint or count(old).complaint
         if passed < times:
             return f"only {passed} replays of the {trial.name} were conclusive ({why})"
+        if trial.lacks_steering and len(hits) < self._assurance.hits_needed:
+            return (
+                f"without its steering seed, the old build reproduced it in only {len(hits)} of "
+                f"{len(old)} replays, and with that seed any change to the build may hide it"
+            )
         for number in sorted(trial.changed_clients):
             if all(number in each.tally.failed_inputs for each in new if each.outcome == "missed"):
                 return (

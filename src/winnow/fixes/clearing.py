@@ -43,6 +43,7 @@ from winnow.minimize.certificate import read_certificate
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN
 from winnow.trace.events import Trace
+from winnow.trace.seeds import steering_seed_in
 from winnow.trace.targets.target import Target
 
 # A round of several bugs has this many replays for each that can run at once. With fewer, the quick
@@ -216,6 +217,7 @@ def _with_neighbours(
     trace = result.decoded
     own_plan = Replayer(trace).whole_plan()
     few_rounds = rounds_that_hits_took(trace) if own_plan.repeat > 1 else None
+    steering_seed = steering_seed_in(own_plan.seeds)
 
     def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind, ending_s) in neighbours.items():
@@ -226,6 +228,7 @@ def _with_neighbours(
                 name, result.violation, of_result, has_other_seeds, kind, ending_s
             )
             replays.is_minimal = result.is_minimal
+            replays.lacks_steering = steering_seed_in(plan.seeds) != steering_seed
             yield VariedTrace(name, varied), replays
 
     yield from copies(neighbours_of(own_plan, few_rounds=few_rounds))

@@ -50,6 +50,7 @@ class PairedReplays:
     # It is needed only if the old build passes that other neighbour.
     unless_seen_in: "PairedReplays | None" = None
     is_minimal: bool = False  # it is a certified result, or the neighbour of one
+    lacks_steering: bool = False  # the result is steered by a seed, and this is not
     is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
     source: Source = Source()  # noqa: RUF009 (frozen)
     check: Check = Check(())  # noqa: RUF009 (frozen); the judge's
