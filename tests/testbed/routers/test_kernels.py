@@ -295,6 +295,22 @@ def test_a_rate_limit_that_the_probes_use_up_is_not_blamed(
     assert summary.outcome.ending == ending, summary.outcome
 
 
+@pytest.mark.skipif(not shutil.which("iptables"), reason="iptables is not installed")
+@pytest.mark.parametrize(
+    ("rule", "invariant"), [("true", "isolation"), ("ip rule add dport 23 prohibit", None)]
+)
+def test_a_rate_limit_that_the_probes_use_up_hides_no_leak(
+    tmp_path: Path, rule: str, invariant: str | None
+) -> None:
+    limit = "iptables -A FORWARD -m limit --limit 20/second --limit-burst 1 -j ACCEPT"
+    script = f"set -e; {ROUTE}; {rule}; {limit}; iptables -A FORWARD -j DROP"
+    check = """invariants = ["blackhole", "isolation"]
+traffic = ["udp:9", "icmp"]
+reach = [{ traffic = "tcp:23", expect = "block" }, { expect = "reach" }]"""
+    summary = run(tmp_path, TARGET % (script, check), {"do": "settle"})
+    assert (summary.violation and summary.violation.invariant, summary.unjudged) == (invariant, "")
+
+
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:
     script = f"{TUNNEL}; ip route add default via 192.0.2.{{{{ 3 - switch }}}} table 7; "
     violation = run(

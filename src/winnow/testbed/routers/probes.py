@@ -49,7 +49,8 @@ class Probes:
         self._gateways: dict[Place, bytes | None] = {}
         self._gateways_at_revision = -1
         self.is_paced, self._needed_s = False, 0.0
-        self._rested_in_vain: dict[int, int] = {}  # by router, at which revision of the network
+        # At which revision of the network, by router and by whether the frame must be blocked.
+        self._rested_in_vain: dict[tuple[int, bool], int] = {}
         self.took_s = 0.0  # of CPU time, and of rests. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
@@ -87,22 +88,26 @@ class Probes:
         ]
 
     def _after_rests(self, switch: int, frame: Frame, send: Callable[[], _Got]) -> _Got | None:
-        """After a router's first true loss, its others get only twice what has ever been needed."""
+        """After a router's first true loss, its others get only twice what has ever been needed.
+
+        Frames that must be blocked get rests too, or the limit would hide their leak.
+        """
         network, rested_s = self._network, 0.0
         if not self.is_paced:
             return None
         ports = route.ports if (route := network.route_for(switch, frame)) else ()
-        has_a_way = ports and all(network.has_carrier(switch, port) for port in ports)
-        if frame.headers in network.to_be_blocked or not has_a_way:
+        if not (ports and all(network.has_carrier(switch, port) for port in ports)):
             return None
-        is_failing = self._rested_in_vain.get(switch) == network.revision
+        is_forbidden = frame.headers in network.to_be_blocked
+        is_failing = self._rested_in_vain.get((switch, is_forbidden)) == network.revision
+        is_failing &= self._needed_s > 0 or not is_forbidden
         while rested_s < (min(2 * self._needed_s, _REST_S) if is_failing else _REST_S):
             sleep(rest_s := min(max(rested_s / 2, _SHORTEST_REST_S), _REST_S / 10))
             rested_s, self.took_s = rested_s + rest_s, self.took_s + rest_s
             if got := send():
                 self._needed_s = max(self._needed_s, rested_s)
                 return got
-        self._rested_in_vain[switch] = network.revision
+        self._rested_in_vain[switch, is_forbidden] = network.revision
         return None
 
     def router_with_a_rate_limit(self, losses: Collection[Arrival]) -> int | None:
