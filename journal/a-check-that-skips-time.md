@@ -37,6 +37,9 @@ Both had `--jobs 4`, so these figures leave out the new default. Skipping and th
 
 Twenty of the 31 are the benchmark's false fixes. The others are of failures that the searches had met on their way and left in the folder. None was written without sight of this change.
 
+**The aim of three minutes on four cores, for a controller on etcd with a `grace` of 60 s, was missed.** A true fix of Osprey's `stale-reply`, with that `grace`, had made 19 of at least 145 replays when it was stopped after four minutes.
+That was one run, of an uncertified trace of three inputs, on four cores that other tests used too. Its first 14 replays, in skipped time, took 112 s.
+
 ## What went wrong
 
 - **A wrong guess:** that something since 984b4db8 had made these tests slow. They took no longer than that release's table of costs says, and had only lacked room for a host that is three times slower.
