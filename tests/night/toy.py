@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-HELLO, ECHO_REQUEST, FEATURES_REQUEST, PORT_STATUS = 0, 2, 5, 12
+HELLO, ECHO_REQUEST, FEATURES_REQUEST, FEATURES_REPLY, PORT_STATUS = 0, 2, 5, 6, 12
 MODE = os.environ.get("MODE", "")
 
 timers: list[asyncio.TimerHandle] = []
@@ -52,7 +52,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             await reader.readexactly(length - 8)
         except (asyncio.IncompleteReadError, ConnectionError):
             return
-        if is_cold:
+        if is_cold and kind == FEATURES_REPLY:  # an earlier exit may count as a failed start
             crash()
         if kind != PORT_STATUS:
             continue
