@@ -30,7 +30,7 @@ Each new build kept the bug, and only drew some other numbers first.
 | 30% | 0 of 6 |
 | 8% | **1 of 8** |
 
-The replays with the recorded seed all draw the same number, so they are one sample. Only the 26 with fresh seeds count, and a bug of 8% passes those 11% of the time.
+The replays with the recorded seed all draw the same number, so they are one sample. Only the 26 with fresh seeds count, and a bug of 8% passes those 11% of the time. [That is mended](steered-runs.md#why-a-correct-controller-does-not-fail): such a check is now inconclusive.
 
 ## Results
 
