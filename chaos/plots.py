@@ -214,7 +214,6 @@ PLOTS = {
     "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
     "destroy-the-holders": Plot(_destroy_the_holders),
     "kill-the-sources": Plot(_kill_the_sources),
-    "pour-traces": Plot(catch_ups.pour_traces, is_long=True),
     "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True, has_bucket=False),
     "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True, has_bucket=False),
     "lose-the-quorum": Plot(_lose_the_quorum),

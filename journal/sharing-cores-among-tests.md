@@ -29,7 +29,7 @@ Fourteen tests failed on such a host, and none of the heavy ones had become slow
 |---|---|
 | The check of a fix ran one replay at a time, in real time | [It skips idle time, on every core](a-check-that-skips-time.md). The morning's guide went from 262 s to 132 s, and the slowest test of a judge from 447 s to two of 48 s and 31 s |
 | An idle local farm takes over half a core. Three copies of one test on two cores, which is such a host, starved nearly every replay, and their workers rested for up to 99 s at a time. None had a first result after three minutes, where one alone ends in 58 s | Tests that make many replays on a farm have four cores. The idle nodes' cost itself remains |
-| A run of the farm's check played three or four long rounds under one limit of time. A profile of a coordinator and of a blob server showed no hot spot | `catching-up` (230 s) and `one-key` (299 s) are each played in two halves, with the same seeds and faults. A round no longer meets the stores that the other half has wiped |
+| A run of the farm's check played three or four long rounds under one limit of time. A profile of a coordinator and of a blob server showed no hot spot | `catching-up` (230 s) and `one-key` (299 s) were each played in two halves. An independent check found that less strict, since a round no longer met stores that had been through the others' faults. So they are whole again, and can still time out on a machine that is over twice as slow |
 | Spin's verifier was compiled with `-O1`, and packed each state | `-O2 -DNOCOMP` reached the first million states in 8.7 s, against 14 s |
 
 The first round that stood in for another waited for 200 traces, and so took as long as the round that it replaced.

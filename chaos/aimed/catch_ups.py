@@ -20,16 +20,6 @@ _MISSED_BYTES = 120 * 2**20
 _EARLIER_TRACES = 100
 
 
-def pour_traces(stage: Stage) -> None:
-    """Is no fault. It leaves the stores about as full as one of the other plots here would."""
-    _pour(stage)
-    until(lambda: len(stage.load.traces) >= _EARLIER_TRACES, patience_s=120)
-
-
-def _pour(stage: Stage) -> None:
-    stage.load.pour(_MISSED_BYTES * len(stage.lab.stores) // 5, patience_s=60)
-
-
 def cut_its_power(stage: Stage) -> None:
     with _a_store_that_lags(stage) as laggard:
         for _ in range(stage.rng.choice((1, 1, 2))):
@@ -62,7 +52,7 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
     first = max(0, len(stage.load.traces) - _EARLIER_TRACES)
     stage.back_up(spoilt)
     with stage.partitioned([laggard], stage.others([laggard])):
-        _pour(stage)
+        stage.load.pour(_MISSED_BYTES * len(stage.lab.stores) // 5, patience_s=60)
         for store in spoilt:
             store.kill()
         stage.note("kill", spoilt)

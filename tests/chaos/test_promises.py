@@ -9,16 +9,17 @@ import pytest
 from chaos.history import FILE_NAME, History, read_events
 from chaos.verdict import figures
 
-# A round draws its faults by its place. Where a run is split in two, "pour-traces" keeps the place
-# of a round that the other half plays, and fills the stores instead of it.
 ROUNDS = {
     "aimed": ("blackout", "destroy-the-holders", "lose-the-quorum"),
-    "catching-up": ("kill-a-catch-up", "pour-traces", "kill-the-sources"),
-    "catching-up-without-power": ("pour-traces", "power-cut-a-catch-up"),
+    "catching-up": ("kill-a-catch-up", "power-cut-a-catch-up", "kill-the-sources"),
     "one-clock": ("one-wrong-clock",),
     "early-results": ("kill:coordinator", "pause:coordinator", "kill-whoever-acknowledged") * 2,
-    "one-key": ("pass-for-several-machines",),
-    "one-key-uploads": ("pour-traces", "hold-uploads-open", "upload-junk", "revoke-and-restart"),
+    "one-key": (
+        "pass-for-several-machines",
+        "hold-uploads-open",
+        "upload-junk",
+        "revoke-and-restart",
+    ),
     "overlapping": (
         "flipped-bit:store+clock-skew:coordinator+full-disk:worker",
         "mute:store+pause:coordinator+power-loss:worker",
