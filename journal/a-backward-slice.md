@@ -51,9 +51,11 @@ Of eight scripted traces of full size, the smallest guess with the cause was wit
 
 The three slowest jobs on 600 workers were of Heron's `retired-group`, where a link comes back after over 4 s, long before the harm shows. They took half of all the workers' time. The guesses had its inputs, but **gave all their waits to the last inputs:** on two new recordings, none had any wait between the link's failure and its return.
 The two most suspect long faults of a shortened trace now have an allowance of their own, and a fault is more suspect the longer it lasted. The seeds of those jobs are among the held-back ones, so this rule has seen them.
+One new recording then took 30 s and 308 slot-seconds on 15 imagined workers, where those jobs had taken 72 to 99 s and 1,100 to 3,100. **That is no comparison:** the old search was not run on it, and one of its guesses with no waits hit too.
 
 ## What stands in the way
 
 Causes that are tied to nothing still cost a replay of most of the trace, and then a second. On 600 workers, `crowded-bucket` had its first hit after 43 to 72 s.
+One such search ended with its interim result of 108 inputs. Its four inputs hit about every other time, six batches failed, and a search may fail no more.
 
 The guess of all inputs on the most suspect thing stays, since it gives ten moves of one host at once. So do the last inputs of the target's own kinds, for which we had no traces to measure on.

@@ -41,15 +41,20 @@ Proposing what all hits so far have in common, for leads of up to 24 inputs, loo
 - Nor does a search with no time limit, whose user waits for its end. An early result can also shut out a shorter trace that needs more orderings.
 - A farm gets none either. It has the slots to ask its last questions beside the batch, and a second batch would cost it five more replays in real time.
 
+The table is from before those last rules. One real search was run with all of them, of Osprey's `inherited-key` on four cores. It had a first result of eight events after 69 s, and the same without its seeds after 120 s. The old search was not run on it.
+
 **The replays that run alone still do.** They are what keeps a race that needs the search's own load out of a result, and we found no way to overlap them that keeps that.
 
 ## Why Gannet gets no result
 
-One search was followed replay by replay, on four cores with `--jobs 4`. It had a hit with two inputs after 25 s, and no result.
+Two searches of recordings with no steering were followed replay by replay, on four cores with `--jobs 4`. **Neither had a result.** The first, of `unsent-delete`, had a hit with two inputs after 25 s. It was stopped at 225 s, when its batch could no longer end in time.
 
 1. Its `grace` is 60 s, so a replay in real time takes 73 s. With `--jobs 4`, five of those take two turns, since [a sleeping replay counts](bugs/jobs-was-exceeded-by-sleeping-replays.md). `bench.found` passes that option. Half of the budget is thus the batch, and the shrinking ended at 50 s.
 2. The recording had both a left and a doubled key, as had one of six recordings of a switch with no master. Each strong fault forces one of the two, so both were refused as another bug. The lead had both only by chance, in two of six lone replays, and a refused hit also ends a replay's rounds.
 3. Those misses made the whole batch run alone, which takes 365 s.
+
+The second, of `watch-gap`, missed with every strong fault and short guess, and first hit with 34 of 35 inputs after 78 s. That was already too late to shrink. Its batch had one hit, and three replays that ended in a blackhole elsewhere.
+Six of the 16 replays of those inputs ended so. Whether those were the same bug is not known, and they did not count.
 
 A strong fault that forces both mishaps was not built. It would pass the rule while the harm came from whichever key is first in the queue, and so could certify the wrong bug.
 
