@@ -31,10 +31,11 @@ Each new build kept the bug, and only drew some other numbers first.
 | 8% | **1 of 8** |
 
 The replays with the recorded seed all draw the same number, so they are one sample. Only the 26 with fresh seeds count, and a bug of 8% passes those 11% of the time. [That is mended](steered-runs.md#why-a-correct-controller-does-not-fail): such a check is now inconclusive.
+After that change, the build that had passed and one more were still there, and the true fixes of both rates were fixed.
 
 ## Results
 
-Seven results of the samples were accepted by `winnow verify`: four of Kestrel and three of Osprey. One of each came from a trace of 984b4db8. Each was replayed on the correct build, up to six times, and none failed there. A search of Gannet had no certificate after 240 s on two cores, since each real-time replay takes a minute.
+Seven results of the samples were accepted by `winnow verify`: four of Kestrel and three of Osprey. One of each came from a trace of 984b4db8. Each was replayed on the correct build, up to six times, and none failed there. A search of Gannet had no certificate after 240 s with two jobs, since each real-time replay takes a minute. Carried on with five, it wrote an early result after 89 s more, which outlasted an interruption and passed those checks too.
 Their bugs were not compared with the recorded ones beyond the violation. The correct builds passed five short fuzz runs: one of Kestrel, and two each of Osprey and Gannet, of which one each was steered.
 
 ## Evidence and nights
