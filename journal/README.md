@@ -189,6 +189,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
+- [An independent check of detached nights, further processes and spread uploads](a-check-of-detached-nights.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 - [A token works only while the present ledger confirms it](only-the-present-ledger-confirms.md)
