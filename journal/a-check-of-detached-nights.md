@@ -24,6 +24,6 @@ The check did not see a night call a true fix fixed, since three cores could not
 ## The tests that changed since dc5f8e4b
 
 - The test of a rate limit now expects a verdict, and that led to **a new false pass**: a leak behind the limit. [It is fixed](routers-on-real-links.md#probes). Its case of one packet a second has two kinds of traffic where it had six, and passes with six too.
-- Two runs of the farm's check were split in halves, one of them after it had passed its time limit. Each round keeps its faults and its seed, but no test now has a power cut strike the catch-up of stores that have come through a killed one. So the halves are slightly weaker than the whole.
+- Two runs of the farm's check were split in halves, one of them after it had passed its time limit. Each round kept its faults and its seed, but no test had a power cut strike the catch-up of stores that have come through a killed one. So the halves were slightly weaker than the whole, and the split was taken back.
 - The toy that hangs up at once makes a quarter as many calls, which is a lighter load for the same assertions.
 - The others are as strict as they were, or went with the code that they tested.
