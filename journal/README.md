@@ -187,6 +187,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Machines on lease](machines-on-lease.md)
 - [Scheduling by machine](scheduling-by-machine.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
 - [An independent check of detached nights, further processes and spread uploads](a-check-of-detached-nights.md)
