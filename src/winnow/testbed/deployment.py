@@ -102,11 +102,6 @@ class Deployment:
         self.tracebacks = TracebackWatch()
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check)
-        self._build_machines(workspace)
-        if self.evidence:
-            # Routers have their switches' numbers, so some machines run nothing.
-            self.evidence.machines = [each for each in self.machines if each.members]
-        self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
         self.unconnected: set[tuple[int, int]] = set()  # those that a steered start has yet to make
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
@@ -121,6 +116,13 @@ class Deployment:
         self._read_crashes_s = 0.0  # how long their logs took to read
         self.why_blind = ""  # if an invariant may have missed a value of its state
         self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
+
+        # This comes last, since an interrupt may have `stop` called as soon as there are machines.
+        self._build_machines(workspace)
+        if self.evidence:
+            # Routers have their switches' numbers, so some machines run nothing.
+            self.evidence.machines = [each for each in self.machines if each.members]
+        self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
     def _make_network(self) -> Network:
         return make_network(self.target, self.topology, self.options, self.resources)
