@@ -14,4 +14,13 @@ Busy loops did not bring the failures back, since Winnow sees a wait for a core 
 | A caller that hangs up at once | 300 connections a second left the toy no rest, and Winnow rightly warned that it spun | Frozen, on one core | A quarter as many |
 | Thousands of connections | They took longer than the scenario's wait of 20 s | The log | The wait ends with the crash |
 
+Later runs showed four more races, each once:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| An interrupt ended in an internal error | The testbed's clean-up was registered before all that it uses was there | The machines are built last |
+| A part of a cancelled upload came after the abort, in 1 of 25 runs | The mock noted a request only once it had read all 8 MiB | It notes each as it comes: 0 of 250. A bucket may still keep such a part, which the manual now says |
+| `verify` refused a doctored result for another reason | Two searches ended in different styles | The fixture makes pairs until they agree |
+| A crash in the first start was a failed start | The toy crashed before Winnow had heard it | It crashes on the switch's answer |
+
 A wrong guess: that the collector had also frozen replays. A run switches full collections off.
