@@ -19,7 +19,7 @@ Later runs showed four more races, each once:
 | Failure | Cause | Fix |
 |---|---|---|
 | An interrupt ended in an internal error | The testbed's clean-up was registered before all that it uses was there | The machines are built last |
-| A part of a cancelled upload came after the abort, in 1 of 25 runs | The mock noted a request only once it had read all 8 MiB | It notes each as it comes: 0 of 250. A bucket may still keep such a part, which the manual now says |
+| A part of a cancelled upload came after the abort, in 1 of 25 runs | The library aborts while other parts are under way, and a bucket may keep those | Parts go one at a time, and the last is awaited: 0 of 300. What that costs a large upload was not measured. A first try changed the mock instead, which an independent check found less strict |
 | `verify` refused a doctored result for another reason | Two searches ended in different styles | The fixture makes pairs until they agree |
 | A crash in the first start was a failed start | The toy crashed before Winnow had heard it | It crashes on the switch's answer |
 

@@ -184,9 +184,9 @@ async def test_a_cancelled_upload_leaves_no_parts_in_the_bucket() -> None:
     methods: list[str] = []
 
     async def answer(request: web.BaseRequest) -> web.Response:
-        methods.append(request.method)  # as it comes, since a part takes longer to read
         async for _ in request.content.iter_any():
             pass
+        methods.append(request.method)
         begun = "<Result><UploadId>1</UploadId></Result>" if request.method == "POST" else ""
         return web.Response(text=begun, headers={"ETag": '"0"'})
 

@@ -147,11 +147,14 @@ class BlobBucket:
     async def _put_in_parts(self, name: str, pieces: AsyncIterator[bytes]) -> None:
         """A bucket keeps the parts of an upload until that is aborted. The library aborts one whose
         source fails, but not one that is cancelled, so a cancellation makes the source fail.
+
+        A part that is under way can outlast the abort. So parts go one at a time, and the library
+        then takes no further piece until the last part is done.
         """
         cancelled = asyncio.get_running_loop().create_future()
         source = _failing_after(cancelled, pieces)
         upload = asyncio.ensure_future(
-            self._store.put_async(name, source, chunk_size=PART_BYTES, max_concurrency=4)
+            self._store.put_async(name, source, chunk_size=PART_BYTES, max_concurrency=1)
         )
         try:
             await asyncio.shield(upload)
@@ -159,7 +162,7 @@ class BlobBucket:
             cancelled.set_result(None)
             with contextlib.suppress(Exception):
                 async with asyncio.timeout(ABORT_S):
-                    await upload
+                    await asyncio.shield(upload)
             raise
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
@@ -249,6 +252,7 @@ async def _failing_after(
         reading = asyncio.ensure_future(anext(pieces, None))
         await asyncio.wait((reading, cancelled), return_when=asyncio.FIRST_COMPLETED)
         if reading.cancel():
+            yield b""  # for which the library awaits the part that is under way
             raise ConnectionAbortedError("the upload was cancelled")
         if (piece := reading.result()) is None:
             return
