@@ -44,12 +44,9 @@ def test_a_repeated_night_does_not_blame_a_bug_whose_failing_part_has_left_it(
 ) -> None:
     one, other = (project.fail(build("v1", "a1", "b1"), cause) for cause in ("a1", "b1"))
     project.client.merge(other, one)
-    night = project.check(project.begin(tonight := build("v2", "b1"), key="key"))
-    project.save(failure("run", None, part_of=night, submitted_by=f"campaign {night}"))
-    project.end(night)
+    project.check(project.begin(tonight := build("v2", "b1"), key="key"))
     project.client.split(one, [])
-    terms = project.client.night(project.check(project.begin(tonight, key="key"))).terms
-    verdict = project.end(project.start(tonight, terms))
+    verdict = project.end(project.check(project.begin(tonight, key="key")))
     assert verdict.alarms == (project.bug(other).bug,)
 
 

@@ -46,6 +46,14 @@ class CheckAccounts:
         was_fixed = {each.bug.bug: each.bug.state == "fixed" for each in due}
         return night.with_night(checks=replace(checks, was_fixed=was_fixed))
 
+    def with_split_bugs_due(self, night: Job) -> Job:
+        """The part of a bug that failed may have left it since, so it is replayed again."""
+        assert night.night is not None and night.checks is not None
+        states, since_unix_s = self._triage.of(night.team).sorter.states, night.submitted_unix_s
+        split = {it for it in night.night.terms.present if states.was_split_since(it, since_unix_s)}
+        covered = tuple(each for each in night.checks.covered if each not in split)
+        return night.with_checks(covered=covered)
+
     def due(self, night: Job) -> DueChecks:
         if night.checks is None or night.build is None:
             raise NotFoundError(f"job {night.job} is not a night that replays known bugs")

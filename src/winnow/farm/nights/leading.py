@@ -300,8 +300,10 @@ class Nights:
         """An ended night is judged anew, once the bugs that are known by now have been replayed."""
 
         def ask_again(latest: Job) -> Job:
-            if to_check is None or (latest.checks and not latest.is_settled):
+            if to_check is None:
                 return latest
+            if latest.checks and not latest.is_settled:
+                return self.checks.with_split_bugs_due(latest)
             asked = self.checks.asked_for(latest, to_check.blob, is_repeated=True)
             return asked if asked.is_open or self.checks.due_replays(asked) else latest
 
