@@ -27,3 +27,8 @@ The check did not see a night call a true fix fixed, since three cores could not
 - Two runs of the farm's check were split in halves, one of them after it had passed its time limit. Each round kept its faults and its seed, but no test had a power cut strike the catch-up of stores that have come through a killed one. So the halves were slightly weaker than the whole, and the split was taken back.
 - The toy that hangs up at once makes a quarter as many calls, which is a lighter load for the same assertions.
 - The others are as strict as they were, or went with the code that they tested.
+
+## A review of the ported tests
+
+A later review compared the tests of nights with what they had been. One had come to judge a fresh night instead of the repeated one. In its old form it failed: after `winnow split`, a repeated night still blamed the bug that the failing part had left. A repeat now replays such a bug again, and the test has its old form.
+Two stay narrower. `test_hidden_bugs` no longer checks that exactly its bug is chosen under a new name, and no test has the command leave a failed or cancelled night as it was judged.
