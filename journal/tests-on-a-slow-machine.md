@@ -14,13 +14,13 @@ Busy loops did not bring the failures back, since Winnow sees a wait for a core 
 | A caller that hangs up at once | 300 connections a second left the toy no rest, and Winnow rightly warned that it spun | Frozen, on one core | A quarter as many |
 | Thousands of connections | They took longer than the scenario's wait of 20 s | The log | The wait ends with the crash |
 
-Later runs showed four more races, each once:
+Later runs showed four more races:
 
 | Failure | Cause | Fix |
 |---|---|---|
 | An interrupt ended in an internal error | The testbed's clean-up was registered before all that it uses was there | The machines are built last |
 | A part of a cancelled upload came after the abort, in 1 of 25 runs | The library aborts while other parts are under way, and a bucket may keep those | Parts go one at a time, and the last is awaited: 0 of 300. What that costs a large upload was not measured. A first try changed the mock instead, which an independent check found less strict |
 | `verify` refused a doctored result for another reason | Two searches ended in different styles | The fixture makes pairs until they agree |
-| A crash in the first start was a failed start | The toy crashed before Winnow had heard it | It crashes on the switch's answer |
+| A crash in the first start was a failed start | The toy crashed before Winnow had heard it. So did one of a single line, in five tests of the farm | They crash on the switch's answer. Winnow still calls so early an exit a crash or a failed start by its timing |
 
 A wrong guess: that the collector had also frozen replays. A run switches full collections off.

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.corpus import make_case
+from tests.farm.brittle import CRASHES_ONCE_CONNECTED
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS, batch
 from winnow.builds import bundles
@@ -134,8 +135,7 @@ def test_a_bundle_that_was_cleared_away_between_two_replays_is_fetched_again(
     monkeypatch.setenv(INSTALLS_VARIABLE, str(tmp_path / "installs"))
     (tmp_path / "build").mkdir()
     bundle = bundles.pack_bundle(tmp_path / "build")
-    listen = "import socket; s = socket.create_server(('', {openflow_port})); s.accept(); exit(3)"
-    target = Target("test", ("{python}", "-c", listen), bundle=bundle)
+    target = Target("test", ("{python}", "-c", CRASHES_ONCE_CONNECTED), bundle=bundle)
     fuzz(target, load_topology("ring:4"), 1, 100, tmp_path / "found")
 
     async def replay_twice() -> list[Outcome]:
@@ -188,9 +188,7 @@ def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
             return receipt
 
         monkeypatch.setattr(Outbox, "send", send)
-        # It listens until a switch connects, and then exits.
-        listen = "import socket; socket.create_server(('', {openflow_port})).accept(); exit(3)"
-        fuzzing = asyncio.create_task(_fuzz(f'{{python}} -c "{listen}"', tmp_path))
+        fuzzing = asyncio.create_task(_fuzz(f'{{python}} -c "{CRASHES_ONCE_CONNECTED}"', tmp_path))
         return await fuzzing
 
     outcome = asyncio.run(stopped_by_its_own_failure())
@@ -210,8 +208,7 @@ def test_a_shift_whose_worker_is_wanted_for_a_search_still_reports_its_runs(
             return Receipt("trace", "its job")
 
         monkeypatch.setattr(Outbox, "send", send)
-        listen = "import socket; socket.create_server(('', {openflow_port})).accept(); exit(3)"
-        command = f'{{python}} -c "{listen}"'
+        command = f'{{python}} -c "{CRASHES_ONCE_CONNECTED}"'
         fuzzing = asyncio.create_task(_fuzz(command, tmp_path, book="0" * 64, seconds=3600))
         return await fuzzing
 
@@ -317,8 +314,7 @@ def test_a_fuzzers_trace_is_searched_only_if_its_target_offers_all_its_commands(
     line: Line, is_offered: bool, tmp_path: Path
 ) -> None:
     poke = DeclaredInput("poke", ("sh", "-c", "echo {how}"), arguments={"how": (22, 23)})
-    listen = "import socket; s = socket.create_server(('', {openflow_port})); s.accept(); exit(3)"
-    target = Target("test", ("{python}", "-c", listen), inputs=(poke,))
+    target = Target("test", ("{python}", "-c", CRASHES_ONCE_CONNECTED), inputs=(poke,))
     target = replace(target, fuzz_commands=(("reload", "{pid}"),))
     fuzz(target, load_topology("ring:4"), 1, 100, tmp_path / "found")
     found = parse_trace((tmp_path / "found").read_bytes())
