@@ -19,6 +19,7 @@ cores. Tune on one range of seeds, and report on another. To compare builds, giv
 """
 
 import argparse
+import math
 import random
 import shlex
 import sys
@@ -28,11 +29,12 @@ from functools import partial
 from itertools import zip_longest
 from pathlib import Path
 
+from bench.found.lines import in_one_line
 from bench.found.records import Fuzzed, failures_in
 from bench.found.running import run_all
 from bench.found.steps import FURTHER_REPLAYS, Bench
 from bench.found.subjects import SUBJECTS, UNKNOWN
-from bench.found.tables import print_tables, rows_of
+from bench.found.tables import Row, print_tables, rows_of
 
 
 def main() -> None:
@@ -67,7 +69,8 @@ def main() -> None:
             work = [(each.name, partial(step, each)) for each in failures]
         case "minimize":
             search = partial(_minimize, bench, shlex.split(arguments.options), arguments.audit)
-            work = [(each.name, partial(search, each)) for each in failures]
+            to_do = (each for each in failures if not bench.path(each, "search.json").exists())
+            work = [(each.name, partial(search, each)) for each in to_do]
         case "audit":
             have = (each for each in failures if bench.handed_over(each))
             work = [(each.name, partial(bench.audit, each)) for each in have]
@@ -75,7 +78,7 @@ def main() -> None:
             print_tables([row for row in rows_of(bench) if row.failure in failures])
             return
     shard, shards = map(int, arguments.shard.split("/"))
-    sys.exit(run_all(work[shard::shards], arguments.cores_each))
+    sys.exit(run_all(work[shard::shards], arguments.cores_each, arguments.start_within))
 
 
 def _parse() -> argparse.Namespace:
@@ -104,6 +107,7 @@ def _parse() -> argparse.Namespace:
     add("--without", default="", metavar="KIND,KIND", help="kinds of candidate to leave out")
     add("--sample", type=int, help="only so many of the failures, drawn at random")
     add("--cores-each", type=int, default=1, help="cores for each failure")
+    add("--start-within", type=float, default=math.inf, metavar="S", help="leave later steps out")
     add("--shard", default="0/1", help="I/N: this is machine I of N, counting from 0")
     arguments = parser.parse_args()
     if arguments.step == "collect" and arguments.seeds == parser.get_default("seeds"):
@@ -133,8 +137,8 @@ def _equally(failures: list[Fuzzed], count: int) -> list[Fuzzed]:
 
 def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuzzed) -> str:
     searched = bench.minimize(options, failure)
-    audited = bench.audit(failure) if should_audit and bench.handed_over(failure) else ""
-    return f"{failure.bug} {searched} {audited}"
+    audited = bench.audit(failure) if should_audit and searched.is_certified else None
+    return in_one_line(Row(failure, None, searched, audited), bench.entries_of(failure))
 
 
 if __name__ == "__main__":

@@ -58,6 +58,7 @@ class Searched(Struct, frozen=True):
     events: int | None = None  # the result's size, if the build states one
     repeat: int = 1  # how often the result may play its events
     is_in_doubt: bool = False  # the result says that it may be of another bug
+    first_s: float | None = None  # until its first certified result was written
 
     @property
     def size(self) -> int:

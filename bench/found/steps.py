@@ -7,9 +7,11 @@ import resource
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,7 +19,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
-from bench.found.subjects import EVERY_BUG, SUBJECTS, UNKNOWN
+from bench.found.subjects import ANOTHER, EVERY_BUG, SUBJECTS, UNKNOWN
 
 FURTHER_REPLAYS = 20
 EXPORT_RUNS = 5
@@ -56,6 +58,11 @@ class Bench:
         """The result of a search, or else its best uncertified trace."""
         paths = (self.path(failure, each) for each in ("result", "uncertified.result"))
         return next(filter(Path.exists, paths), None)
+
+    def entries_of(self, failure: Fuzzed) -> list[dict[str, Any]]:
+        """The log of its search."""
+        log = gzip.decompress(self.path(failure, "entries.jsonl.gz").read_bytes())
+        return [json.loads(line) for line in log.splitlines()]
 
     def fuzz(self, name: str, seed: int) -> Fuzzed:
         record, trace = (self.folder / f"{name}-{seed}.{end}" for end in ("json", "trace"))
@@ -105,7 +112,8 @@ class Bench:
         with tempfile.TemporaryDirectory() as work:
             places = ("-o", result, "--work", work)
             words = "minimize", self._trace_of(failure), *places, *options
-            answer = self._ask_on_all_cores(*words, env=SUBJECTS[failure.subject].replaying())
+            with _seconds_until_it_exists(result) as first_s:
+                answer = self._ask(*words, env=SUBJECTS[failure.subject].replaying())
             entries = (Path(work) / "entries.jsonl").read_bytes()
         self.path(failure, "entries.jsonl.gz").write_bytes(gzip.compress(entries))
         fields = answer.fields
@@ -121,6 +129,7 @@ class Bench:
             events=fields.get("events"),
             repeat=fields.get("repeat") or 1,
             is_in_doubt=bool(fields.get("doubt")),
+            first_s=min(first_s[0], answer.seconds) if first_s else None,
         )
         save(record, searched)
         return searched
@@ -131,7 +140,8 @@ class Bench:
             return done
         with tempfile.TemporaryDirectory() as scratch_name:
             scratch = Path(scratch_name)
-            further, bug = self._replay_further(failure, scratch), self._bug_of(failure, scratch)
+            further = self._replay_further(failure, scratch)
+            bug = self._bug_of(failure, scratch, is_back=further.reproduced > 0)
             without_any = self._replay_without(EVERY_BUG, failure, scratch / "correct")
             self._ask("export", result, "--format", "topology", "-o", scratch / "topology.json")
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
@@ -149,14 +159,21 @@ class Bench:
     def _audited(self, failure: Fuzzed) -> Path:
         return self.handed_over(failure) or self.path(failure, "result")
 
-    def _bug_of(self, failure: Fuzzed, scratch: Path) -> str:
-        """Each replay has its own notes, since a controller that starts may cancel earlier ones."""
+    def _bug_of(self, failure: Fuzzed, scratch: Path, is_back: bool) -> str:
+        """Each replay has its own notes, since a controller that starts may cancel earlier ones.
+
+        Without notes, a result is of another bug if it comes back only with the others on.
+        """
         subject = SUBJECTS[failure.subject]
+        has_notes = bool(subject.noting(scratch))
+        if is_back and not has_notes:
+            return failure.bug
         for turn in range(REPLAYS_WITHOUT_BUG if subject.bugs else 0):
             notes = scratch / f"notes-{turn}"
             env = subject.replaying() | subject.noting(notes)
             if self._replay(self._audited(failure), 1, env=env).reproduced:
-                return subject.culprit(failure.seed, failure.invariant or "", notes)
+                invariant = failure.invariant or ""
+                return subject.culprit(failure.seed, invariant, notes) if has_notes else ANOTHER
         return UNKNOWN
 
     def _replay_further(self, failure: Fuzzed, scratch: Path) -> Replayed:
@@ -248,6 +265,27 @@ class Bench:
             raise CommandFailedError(f"{' '.join(command)}: {run.returncode}\n{run.stderr[-1500:]}")
         seconds, core_s = time.monotonic() - began_s, _children_core_s() - began_core_s
         return Answer(json.loads(run.stdout), round(seconds, 1), round(core_s, 1))
+
+
+@contextmanager
+def _seconds_until_it_exists(path: Path) -> Iterator[list[float]]:
+    """The list stays empty if the file is not there when the block ends."""
+    began_s, is_over = time.monotonic(), threading.Event()
+    seconds: list[float] = []
+
+    def watch() -> None:
+        while not (is_over.wait(0.5) or path.exists()):
+            pass
+        if path.exists():
+            seconds.append(round(time.monotonic() - began_s, 1))
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield seconds
+    finally:
+        is_over.set()
+        watcher.join()
 
 
 def _children_core_s() -> float:

@@ -15,6 +15,7 @@ from winnow.trace.violation import Violation
 
 TARGETS = Path(__file__).parents[2] / "targets"
 UNKNOWN = "unknown"
+ANOTHER = "another"
 EVERY_BUG = "*"
 
 
@@ -89,7 +90,7 @@ class NotingSubject(Subject):
         shutil.copytree(original.parent, folder, dirs_exist_ok=True)
         setting = "" if bugs is None else f'{variable} = "{",".join(bugs)}"'
         (folder / original.name).write_text(
-            re.sub(f'{variable} = "all"', setting, original.read_text())
+            re.sub(f'{variable} = "(all)?"', setting, original.read_text())
         )
         return folder / original.name
 
@@ -162,16 +163,19 @@ class Heron(Subject):
 
 
 @dataclass(frozen=True)
-class Plover(Subject):
-    """Each run has one bug on, which the seed chooses."""
+class SilentSubject(NotingSubject):
+    """Leaves no notes. So it is fuzzed with one bug on, which the seed chooses, and then replayed
+    and searched with all of them.
+    """
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
-        bug = self._bug_of(seed)
-        original, on = TARGETS / self.target_file, "" if without in (bug, EVERY_BUG) else bug
-        shutil.copytree(original.parent, folder, dirs_exist_ok=True)
-        text = original.read_text().replace('PLOVER_BUGS = ""', f'PLOVER_BUGS = "{on}"')
-        (folder / original.name).write_text(text)
-        return folder / original.name
+        return super().write_target(folder, seed, without) if without else self._with(folder, None)
+
+    def fuzzing(self, seed: int) -> dict[str, str]:
+        return {f"{self.prefix}_BUGS": self._bug_of(seed)}
+
+    def noting(self, notes: Path) -> dict[str, str]:
+        return {}
 
     def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
         return self._bug_of(seed)
@@ -212,6 +216,12 @@ _GANNET = {
     for name, fields in tomllib.loads((TARGETS / "gannet" / "bugs.toml").read_text()).items()
 }
 
+# Tern is held back: nothing is tuned on it, and the bench knows only the names of its bugs.
+_TERN = {
+    trigger.stem: PlantedBug(UNKNOWN, inputs=0)
+    for trigger in sorted((TARGETS / "tern" / "triggers").iterdir())
+}
+
 _ALL_OF_OSPREY = NotingSubject(
     "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, prefix="OSPREY"
 )
@@ -245,7 +255,12 @@ SUBJECTS: dict[str, Subject] = {
         replayed_without=("watch-gap",),  # with it, a reconnection reads no node that could be gone
         weights=("switch-down=12", "channel-reset=3", "drop=12"),
     ),
-    "plover": Plover("real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER),
+    "plover": SilentSubject(
+        "real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER, prefix="PLOVER"
+    ),
+    "tern": SilentSubject(
+        "real", "tern/target.toml", "leaf-spine:8", 100_000, _TERN, prefix="TERN"
+    ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
     "ovn": Subject("real", "ovn/target.toml", "none", 60_000),
     "ovsdb": Subject("real", "ovn/database.toml", "none", 20_000),

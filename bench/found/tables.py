@@ -104,6 +104,9 @@ def good_figures(rows: list[Row]) -> dict[str, str]:
         "Good": _out_of(len(good), len(rows)),
         "Good with no repeat": _out_of(sum(each.repeat == 1 for each in good), len(rows)),
         **{name: str(flaws[name]) for name in (*named, "Not audited")},
+        "Seconds to the first certified result (median, most)": _spread(
+            [each.first_s for each in searches if each.first_s]
+        ),
         "Audits in real time": _share(each.is_real_time for each in audits),
         "Audits with a correct build": _share(bool(each.without_any) for each in audits),
         "Inconclusive replays, counted as misses": str(
