@@ -56,10 +56,11 @@ costs: dev
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) --record-costs
 
 # The documents as a site, in build/site. It needs no network, and fails on a broken link.
+# With --quiet, mkdocs would count no warning, and so pass a broken link.
 site: dev
 	rm -rf build/pages && mkdir -p build/pages
-	cp -r --parents *.md LICENSE bench/README.md docs journal targets deploy build/pages
-	$(BIN)/mkdocs build --quiet --strict
+	cp -r --parents *.md LICENSE bench/README.md bench/corpus/README.md chaos/*.md docs journal targets deploy build/pages
+	$(BIN)/mkdocs build --strict
 
 # The main job from start to finish, on a farm on this machine, in under three minutes.
 demo: install

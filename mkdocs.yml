@@ -34,7 +34,6 @@ nav:
       - docs/python.md
       - docs/operations.md
       - docs/sharing.md
-      - docs/changing.md
   - Reference:
       - docs/reference.md
       - docs/farm-api.md
@@ -52,22 +51,19 @@ nav:
       - docs/diagnosis.md
       - docs/testbed.md
       - docs/farm-design.md
-      - docs/blobs.md
       - docs/guarantees.md
       - docs/limits.md
       - docs/known-issues.md
-      - docs/promises.md
-      - docs/checking-a-farm.md
       - docs/performance.md
       - docs/architecture.md
-  - Case studies:
-      - docs/case-studies/README.md
-      - docs/case-studies/ovn.md
-      - docs/case-studies/raft.md
+  - docs/case-studies/README.md
   - The project:
       - CONTRIBUTING.md
+      - RECIPES.md
       - bench/README.md
-      - docs/corpus.md
+      - bench/corpus/README.md
+      - chaos/README.md
+      - chaos/promises.md
       - The journal: journal/README.md
       - CHANGELOG.md
       - SECURITY.md

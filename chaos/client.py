@@ -199,7 +199,7 @@ class Client:
         return self._noted(Fetched(call, trace, sha256(body) if call.is_ok else "")), body
 
     def fetch_copy(self, trace: str) -> tuple[Fetched, bytes]:
-        """For a client of one store. A blob comes behind a line of hashes (docs/blobs.md)."""
+        """For a client of one store. A blob comes behind a line of hashes."""
         call, sealed = self._send("GET", f"/blobs/{trace}")
         body = sealed.partition(b"\n")[2]
         return self._noted(Fetched(call, trace, sha256(body) if call.is_ok else "")), body

@@ -1,7 +1,7 @@
 # An independent check of agents, rounds and group commit
 
 The farm had gained one agent for each machine, leases, planning in threads, a search with rounds, group commit of blobs and new rules for replacing stores.
-An independent check recorded what clients saw under faults, and held the records against [the promises](../docs/promises.md).
+An independent check recorded what clients saw under faults, and held the records against [the promises](../chaos/promises.md).
 
 `chaos/` starts only agents of one worker, and its controller never tosses a coin in each round. So all runs but the first used a variant of it, which is not in the repository.
 It has agents of two workers, controllers that crash in 30% to 50% of rounds, and faults that strike as a certificate's replay starts. The load was light, on two to four cores, and no deadline was judged.

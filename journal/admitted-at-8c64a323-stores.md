@@ -9,7 +9,7 @@ An independent reading of that release's documents and history listed these. Eac
 | On five voters, old machines counted as copies of a blob | Fixed | [Entry](bugs/old-machines-fooled-five-voters.md) |
 | Each node placed blobs by the zones in its own file | Fixed | [One record of the members](one-record-of-the-members.md) |
 | A blob's only holder held up repair if it trickled | Fixed | [Entry](bugs/a-trickling-holder-held-up-repair.md) |
-| With a bucket, a trace is only as safe as the bucket | Not a bug. The operator asks for just that with `--bucket`, and S3 has no call that tells whether a write was synced. By default the stores sync three copies | [Blobs](../docs/blobs.md#in-an-s3-bucket) |
+| With a bucket, a trace is only as safe as the bucket | Not a bug. The operator asks for just that with `--bucket`, and S3 has no call that tells whether a write was synced. By default the stores sync three copies | [Blobs](../docs/operations.md#in-an-s3-bucket) |
 | `--go-on` can lose the last writes, and `restore --replace` drops what came after the backup | Not a bug. Each is an order to do that. Without it the farm waits, or the restore is refused | `test_no_older_disk_overrides_the_word_and_what_it_held_is_preserved` |
 | A trace's only build could lie in a cache | Fixed | [Entry](bugs/a-build-lay-only-in-a-cache.md) |
 | `winnow up` served everyone with no sandbox | Fixed | [Entry](bugs/a-farm-with-no-sandbox-served-everyone.md) |

@@ -2,7 +2,7 @@
 
 [The ledger](a-ledger-that-waits.md) and [the blobs](blobs-without-consensus.md) had passed their authors' tests, and a check that was written for the storage before them.
 An independent check then read their code, aimed new faults at it, and gave the load what the farm had gained since: nights, builds, jobs of replays and notes on bugs.
-[docs/guarantees.md](../docs/guarantees.md#results) has the promises, and later runs.
+[docs/guarantees.md](runs-of-the-check-on-five-stores.md) has the promises, and later runs.
 
 ## What was wrong in the farm
 

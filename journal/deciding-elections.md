@@ -99,7 +99,7 @@ We compared some thirty misses of whole traces with their recordings.
 | A line waits for an event that does not come, and is late | all | Mended for aimed lines. For the others, a stricter limit lost as much as it won |
 
 **Gannet has several such choices at once, and to decide two of them gained nothing.** On six tuning traces, plain replay hit 14 times in 24. With a strict limit on waiting it hit 12 times. With that, each client
-[steered to its recorded member](../bench/alternatives/steered_clients.py), and the controllers' queue for the leadership forced into its recorded order, it hit 12 times again. Each change won one trace and lost another.
+steered to its recorded member (`bench/alternatives/steered_clients.py`), and the controllers' queue for the leadership forced into its recorded order, it hit 12 times again. Each change won one trace and lost another.
 
 **A pause was not at once.** A traced process stops only when the timekeeper has passed the signal on, and on a busy machine Heron's other threads read the next input before that. A pause and a move
 then came back in 13 replays of 24. A pause now waits until every thread has stopped, which gave 24 of 24. The figures below were taken before this mend.

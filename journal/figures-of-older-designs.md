@@ -21,6 +21,6 @@ These were measured before six voters, packs, entries by experiment or the prese
 | Recording 200,000 events on 400 switches | | 27 to 45 µs of CPU an event, 61 MB, and a trace of 3 MB | [version 0.1](figures-of-the-first-version.md#the-testbed) |
 | Five stores take traces | 6 GB a minute, 99% acknowledged within 2 s | at 5.8 GB a minute, 99% within 0.68 s; 16.4 GB a minute flat out | [blobs](blobs-without-consensus.md#on-separate-machines) |
 | A store with 20 GB is killed | serves again within 10 s | blobs after 0.8 s; votes after 5.2 s | [blobs](blobs-without-consensus.md#on-separate-machines) |
-| Faults under load, with no promise broken | 1,000 | **819** in twelve runs, 18 of them on separate machines with TLS. The last 354 were an independent check, the project's own. Other runs have broken promises of recovery. Nothing was lost in any run | [guarantees](../docs/guarantees.md#results) |
-| Work resumes after two machines are lost | 30 s | 16.2 s at worst in 8 losses on an overloaded VM, and 14.4 s in 5 on separate machines. Before the last two mends, 28.4 s | [guarantees](../docs/guarantees.md#results) |
+| Faults under load, with no promise broken | 1,000 | **819** in twelve runs, 18 of them on separate machines with TLS. The last 354 were an independent check, the project's own. Other runs have broken promises of recovery. Nothing was lost in any run | [guarantees](runs-of-the-check-on-five-stores.md) |
+| Work resumes after two machines are lost | 30 s | 16.2 s at worst in 8 losses on an overloaded VM, and 14.4 s in 5 on separate machines. Before the last two mends, 28.4 s | [guarantees](runs-of-the-check-on-five-stores.md) |
 | Two stores refill 4,000 small blobs | | 2.6 s on an idle VM, and 17.7 s beside eight busy loops (`bench.storage.blobs refill`) | [recovery](where-recovery-went-slow.md#the-refill) |

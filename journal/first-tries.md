@@ -44,7 +44,7 @@ new build in 46 s and failed the old one in 10 s, with nothing in the way.
 
 ## A kind of fault, a framing and a rule of replay
 
-By [changing.md](../docs/changing.md), with other things than its examples, in a scratch clone. The reader had by then seen `onboarding/` and `report/`, and no other code but the relay.
+By [changing.md](../RECIPES.md), with other things than its examples, in a scratch clone. The reader had by then seen `onboarding/` and `report/`, and no other code but the relay.
 
 | Added | Seen to work |
 |---|---|

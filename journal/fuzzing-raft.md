@@ -1,7 +1,7 @@
 # Fuzzing a real Raft
 
 **The problem.** Winnow should find a bug of a real Raft that hangs on an election, and cut it to a dozen events with nobody's help. On OVN it had not. With all of an operator's inputs, 14 runs of the fuzzer had found no bug of Raft,
-and the few that earlier nights had met were understood from their logs, because no search ended. [The case study](../docs/case-studies/raft.md) has what was found since. This entry is about what stood in the way.
+and the few that earlier nights had met were understood from their logs, because no search ended. [The case study](../targets/ovn/raft-case-study.md) has what was found since. This entry is about what stood in the way.
 
 ## The target
 

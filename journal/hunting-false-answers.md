@@ -159,7 +159,7 @@ orderings, which time the failure by the new leader's first messages.
 
 So one search in six gave a result that leaves the race to the machine's speed. It is won nine times in ten beside other replays, as a search measures it, and about every other time in a lone
 replay. Three misses in a row then come one time in ten. A lucky batch alone would not explain the 14 of 15. We did not find a hash seed that matters, though eight replays cannot exclude one.
-The mend is to measure a result under more than one load. Until then it is a [known defect](../docs/guarantees.md#known-defects).
+The mend is to measure a result under more than one load. Until then it is a [known defect](../docs/minimization.md#limits).
 
 ## A controller that Winnow had never seen
 

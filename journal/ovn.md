@@ -1,6 +1,6 @@
 # What OVN needed
 
-[The case study](../docs/case-studies/ovn.md) has the findings and the figures. The nights ran commit 7e6f8f0 as it was before a rebase, and the four searches on three cores 9303282.
+[The case study](../targets/ovn/case-study.md) has the findings and the figures. The nights ran commit 7e6f8f0 as it was before a rebase, and the four searches on three cores 9303282.
 This entry is about what had to change.
 
 ## The search did not find a first hit

@@ -2,7 +2,7 @@
 
 All these were made while JetStream ordered the writes of five voters.
 
-These are runs of [the project's own check](../docs/checking-a-farm.md). **Nothing was lost in them, and no result or status was false.** Yet attacks that were aimed by reading the code found [many bugs](README.md#bugs), some of which lost data, so a clean run proves little.
+These are runs of [the project's own check](../chaos/README.md). **Nothing was lost in them, and no result or status was false.** Yet attacks that were aimed by reading the code found [many bugs](README.md#bugs), some of which lost data, so a clean run proves little.
 A fault is one act, on one machine or several. Each run with the full load had a whole farm of 20 nodes on eight cores, which it overloaded, unless it says otherwise.
 
 ## After the mends
@@ -39,7 +39,7 @@ These ran on one machine that other programs overloaded too. All but those that 
 | 90611, with TLS, for 13 minutes | `bc02fc9` | 15 | 3,552 | 13.9 s | the farm did not become healthy, since workers kept resting for want of CPU |
 
 In the five runs from 90613 to 90617, waiting jobs were cancelled so that the audit could end. The check counted those as ended wrongly, and the table does not. In three runs the check also said that a trace was lost, when it had never asked for it; each such trace that was looked for had three sound copies, and the check is mended.
-None had separate machines. Those at `d608b4d`, `83f1922` and `b24dd87f` were judged by a second checker as well, which shares no code with the project. [The list of promises](../docs/promises.md) says which were kept.
+None had separate machines. Those at `d608b4d`, `83f1922` and `b24dd87f` were judged by a second checker as well, which shares no code with the project. [The list of promises](../chaos/promises.md) says which were kept.
 
 ## Before the mends
 

@@ -17,7 +17,7 @@ The last kind can be scripted: flap a link twice, the second time in a rush. The
 
 **The harm's onset tells them apart.** In the certificates of those seeds, `damping-expiry` showed 0.46 s or more after the last input, and the two races 0.37 s at most.
 But a recording's late harm proves nothing: in one of 12 failures of `lost-update`, the harm was done at once and showed only when a route came to use the link. A rule in the comparison of violations would lose that result.
-So it is [an experiment](../docs/minimization.md#what-is-left-out): the history of the failed link is replayed alone, and only three late hits make a sudden hit count as a miss. The script now gives its five inputs, for 49 replays
+So it is [an experiment](../docs/minimization.md#how-the-search-works): the history of the failed link is replayed alone, and only three late hits make a sudden hit count as a miss. The script now gives its five inputs, for 49 replays
 in place of 35. A found failure of the other kind (`fat-tree:16`, seed 2006) was put to the same test and kept its race. A probe asks the same before it calls a trace a duplicate.
 
 At first the test never ran: nobody looks at the network during a wait, so harm that came in 3 ms was timed at 1.4 s. It is now timed by the last change to the network.

@@ -22,7 +22,7 @@ They describe that release, and not today's design. Each bug has [a file of its 
 
 ## Blobs, backups and configuration
 
-- A store is not whole while it has a file or a folder that it cannot read, or a blob of which every copy is damaged. `winnow stores` then exits with 3, so a rolling upgrade waits until you have [seen to it](../docs/blobs.md).
+- A store is not whole while it has a file or a folder that it cannot read, or a blob of which every copy is damaged. `winnow stores` then exits with 3, so a rolling upgrade waits until you have [seen to it](../docs/farm-design.md#blobs).
 - A store notices within a second that files have vanished from its folders, however many it has. Any other outside change to them also costs it one comparison with the other stores, during which it is not whole.
 - While a store is being added, one that restarts with the old `store.json` is not whole until it has the new one. The other stores make up for the copies that it cannot see.
 - To revoke an unlisted name that looks like an identity also revokes every key of a host with that name, later ones too.
@@ -346,7 +346,7 @@ They describe that release, and not today's design. Each bug has [a file of its 
   `winnow stores` tells of a blob that is damaged in every copy.
 - **Controllers to try:** OVN, whose databases the fuzzer operates as their manual allows; Osprey, which runs on os-ken and etcd; and Gannet, in Java, which runs on ZooKeeper with production's timers.
 - **The documents** are a site (`make site`), with a tutorial, the method on one bug, a glossary and a guide to changing Winnow. `make quick` runs the fast tests.
-- **OVN's Raft database has a target of its own**, `targets/ovn/database.toml`, with [a case study](../docs/case-studies/raft.md). Beside a store, a replay now holds a message between members if the recording kept it waiting,
+- **OVN's Raft database has a target of its own**, `targets/ovn/database.toml`, with [a case study](../targets/ovn/raft-case-study.md). Beside a store, a replay now holds a message between members if the recording kept it waiting,
   and a message that waits for a command stays held until the command has ended. It no longer orders every replica's writes to every switch, which brought no failure back.
 
 ## Wrong answers that were mended

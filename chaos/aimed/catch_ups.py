@@ -83,7 +83,7 @@ def _access_to(stage: Stage, store: Machine) -> Access:
 
 
 def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
-    """Whether this store is one of the three that must hold the trace, by docs/blobs.md."""
+    """Whether this store is one of the three that must hold the trace, by docs/farm-design.md."""
 
     def place(each: Machine) -> bytes:
         return hashlib.sha256(f"{each.name} {trace}".encode()).digest()

@@ -21,11 +21,16 @@ import typer
 from winnow.cli.main import app
 
 ROOT = Path(__file__).parents[2]
-PAGES = [
-    path
-    for pattern in ("README.md", "CONTRIBUTING.md", "docs/*.md", "targets/*/README.md")
-    for path in sorted(ROOT.glob(pattern))
-]
+_PATTERNS = (
+    "README.md",
+    "CONTRIBUTING.md",
+    "RECIPES.md",
+    "docs/*.md",
+    "chaos/*.md",
+    "bench/corpus/README.md",
+    "targets/*/README.md",
+)
+PAGES = [path for pattern in _PATTERNS for path in sorted(ROOT.glob(pattern))]
 
 _BLOCK = re.compile(
     r"^(?P<excuse> *<!-- not run: .+ -->\n)? *```(?P<tag>.*)\n(?P<text>(?s:.*?))^ *```$",

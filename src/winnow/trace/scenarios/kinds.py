@@ -10,7 +10,7 @@ An example. The row for "partition" says that it needs a `replica`, may be narro
     subject_of(cut)     ==  subject_of(undo_of(cut)), which is how the two are paired in a trace
     simpler_forms(cut)  ->  the plain partition of replica 0, then `cut` less one field at a time
 
-docs/changing.md says how to add a kind.
+RECIPES.md says how to add a kind.
 """
 
 from collections.abc import Hashable, Iterable

@@ -10,7 +10,7 @@ them, and the bytes that remain:
 It never changes, drops or reorders a byte of a message. If the stream is not what it expects, it
 raises FramingError, and the rest of that connection is passed on as it comes.
 
-docs/changing.md says how to add a framing.
+RECIPES.md says how to add a framing.
 """
 
 import json
