@@ -20,9 +20,6 @@ timekeeper:
 	$(BIN)/pip install --quiet --quiet --require-hashes --no-deps -r requirements.txt
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
 	$(BIN)/python -m compileall -q src
-	@# A wheel brings the demo's controller along. An editable install does not.
-	rm -rf .venv/share/winnow && mkdir -p .venv/share/winnow
-	ln -s ../../../targets/kestrel .venv/share/winnow/sample
 	touch $@
 
 # The tools for changing Winnow as well.

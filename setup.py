@@ -1,5 +1,6 @@
-"""Puts the native parts into the wheel ready-built. All else is in pyproject.toml."""
+"""Puts the built native parts and the targets into the wheel. All else is in pyproject.toml."""
 
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -9,6 +10,8 @@ from setuptools.command.bdist_wheel import bdist_wheel
 from setuptools.command.build_py import build_py
 
 CLOCK = Path("src/winnow/testbed/clock")
+# Tern is held back, to measure Winnow on a controller that it was never tuned on.
+NOT_SHIPPED = shutil.ignore_patterns("tern", "__pycache__", ".*", "dist")
 
 
 class BuildWithTimekeeper(build_py):
@@ -17,6 +20,9 @@ class BuildWithTimekeeper(build_py):
             for native in Path("src").glob("**/native"):
                 subprocess.run(["make", "--silent", "-C", native], check=False)
         super().run()
+        if not self.editable_mode:
+            shutil.rmtree(examples := Path(self.build_lib, "winnow/examples"), ignore_errors=True)
+            shutil.copytree("targets", examples, ignore=NOT_SHIPPED)
 
 
 class PlatformWheel(bdist_wheel):

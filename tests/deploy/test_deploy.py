@@ -65,7 +65,7 @@ def test_the_demo_finds_its_controller_in_a_checkout_too() -> None:
 
 def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     source = tmp_path / "source"
-    for part in ("src", "targets/kestrel"):
+    for part in ("src", "targets/kestrel", "targets/frr"):
         shutil.copytree(
             TOP / part,
             source / part,
@@ -91,6 +91,10 @@ def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     shutil.copy(Path(sys.executable).with_name("nats-server"), venv / "bin")
     where = _run(venv / "bin/python", "-c", "import winnow; print(winnow.__file__)", cwd=tmp_path)
     assert where.startswith(str(venv))
+
+    _run(venv / "bin/winnow", "init", "--example", "frr", cwd=tmp_path)
+    copied = {each.name: each.read_text() for each in (tmp_path / "targets/frr").iterdir()}
+    assert copied == {each.name: each.read_text() for each in (TOP / "targets/frr").iterdir()}
 
     command = [str(venv / "bin/winnow"), "demo", "--json"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)

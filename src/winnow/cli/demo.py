@@ -5,7 +5,6 @@ import os
 import shlex
 import subprocess
 import sys
-import sysconfig
 import tempfile
 import time
 from pathlib import Path
@@ -14,10 +13,9 @@ from typing import Annotated, Any
 import typer
 
 from winnow.cli.output import CommandError, Status, example, finish, note
+from winnow.onboarding.examples import example_folder
 from winnow.trace.words import counted
 
-# Where pyproject.toml has the sample controller installed, with its planted bugs switched on.
-SAMPLE = Path("share", "winnow", "sample", "buggy.toml")
 TOPOLOGY = "leaf-spine:8"
 EVENTS = 6000
 MOST_WORKERS = 24
@@ -144,7 +142,5 @@ def _keep(shell: _Shell, bug: dict[str, Any], out: Path) -> Path:
 
 
 def _sample() -> Path:
-    for scheme in (sysconfig.get_default_scheme(), sysconfig.get_preferred_scheme("user")):
-        if (path := Path(sysconfig.get_path("data", scheme)) / SAMPLE).exists():
-            return path
-    raise CommandError(f"{SAMPLE} was not installed (install Winnow again)", Status.BAD_INPUT)
+    """The sample controller, with its planted bugs switched on."""
+    return example_folder("kestrel") / "buggy.toml"

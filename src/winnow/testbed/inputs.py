@@ -100,6 +100,8 @@ def finish(testbed: Testbed, line: Line) -> None:
             testbed.stir()
         case Line(do="run", replica=int(replica)):
             _run(testbed, replica, line.command)
+        case Line(do="switch-up"):
+            testbed.finish_booting()
 
 
 def _stop(testbed: Testbed, machine: Machine, process: str | None) -> None:

@@ -358,6 +358,9 @@ class Testbed(Deployment):
                 self.judge.let_go()
                 self._run_prepare(member, command)
 
+    def finish_booting(self) -> None:
+        """Runs what a router that has just come up needs before its processes start."""
+
     def prepare_judge(self) -> None:
         if self.target.judge:
             lists = self.addresses.filled_lists(self.target.author.lists)

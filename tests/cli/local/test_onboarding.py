@@ -96,6 +96,13 @@ def test_init_writes_a_target_that_loads_and_overwrites_none(tmp_path: Path) -> 
     assert winnow("init", tmp_path / "mine").returncode == 2
 
 
+def test_init_copies_out_an_example_and_overwrites_nothing(tmp_path: Path) -> None:
+    assert as_json("init", tmp_path, "--example", "kestrel")["targets"]
+    assert load_target(tmp_path) == load_target(KESTREL)
+    assert "is not empty" in winnow("init", tmp_path, "--example", "bird").stderr
+    assert "bird, " in winnow("init", tmp_path / "new", "--example", "../src").stderr
+
+
 def test_every_setting_that_init_leaves_as_a_comment_works(tmp_path: Path) -> None:
     as_json("init", tmp_path)
     path = tmp_path / "target.toml"

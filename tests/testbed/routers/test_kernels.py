@@ -458,6 +458,17 @@ def test_a_router_boots_with_a_new_kernel_and_no_more_rights(tmp_path: Path, boo
     assert (summary.failed_inputs, summary.outcome.ending) == ((), "clean")
 
 
+def test_what_prepare_did_to_a_kernel_is_done_again_after_a_reboot(tmp_path: Path) -> None:
+    prepare = 'prepare = ["sh", "-ec", "ip link add br7 type bridge; mkdir {state_dir}/once"]\n'
+    text = (TARGET % ("ip link show br7 || exit 1", ONLY_CRASHES)).replace(
+        "[check]", f"{prepare}[check]"
+    )
+    reboot = ({"do": f"switch-{how}", "switch": 1} for how in ("down", "up"))
+    summary = run(tmp_path, text, *reboot, {"do": "settle"}, shell(1, "ip link show br7"))
+    assert not (summary.violation or summary.unjudged)
+    assert [each[:25] for each in summary.warnings] == ["after a reboot, `prepare`"]
+
+
 def test_nothing_crosses_an_interface_that_its_router_has_shut(tmp_path: Path) -> None:
     network = json.loads(format_topology(load_topology("ring:2,hosts=2")))
     network["links"].append({"a": 1, "a_port": 9, "b": 2, "b_port": 9})

@@ -89,18 +89,20 @@ def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("name", "label"),
     [
-        ("ospf", "OSPF Update router 100.127.0.1"),
-        ("isis", "IS-IS LSP 0000.0000.0001.00-00"),
-        ("unnumbered", "BGP UPDATE"),
+        ("frr/ospf", "OSPF Update router 100.127.0.1"),
+        ("frr/isis", "IS-IS LSP 0000.0000.0001.00-00"),
+        ("frr/unnumbered", "BGP UPDATE"),
+        ("frr/evpn", "BGP UPDATE"),
+        ("bird/ospf", "OSPF Update router 100.127.0.1"),
     ],
 )
-def test_frr_routes_round_a_failed_link_by_each_protocol(
+def test_a_shipped_fabric_routes_round_a_failed_link_by_each_protocol(
     tmp_path: Path, name: str, label: str
 ) -> None:
-    held = {"from": 3, "channel": "bgp" if name == "unnumbered" else name}
+    held = {"from": 3, "channel": "bgp" if "BGP" in label else name.partition("/")[2]}
     hold, settle = {"do": "hold", **held}, SETTLE | {"after": held}
     down = {"do": "link-down", "a": 1, "b": 2}
-    trace = run(tmp_path, TARGETS / f"frr/{name}.toml", "ring:3,hosts=3", hold, down, settle)
+    trace = run(tmp_path, TARGETS / f"{name}.toml", "ring:3,hosts=3", hold, down, settle)
     assert (trace.summary.outcome.ending, trace.summary.why_real_time) == ("clean", "")
     assert any(label in each.label for each in trace.records if isinstance(each, Message))
     assert any(isinstance(each, Caught) for each in trace.records)

@@ -10,6 +10,7 @@ from msgspec.structs import asdict
 from winnow.builds.bundles import unpacked_folder
 from winnow.cli import options
 from winnow.cli.output import Status, example, finish, note, printable
+from winnow.onboarding.examples import copy_example
 from winnow.onboarding.template import target_text
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover, read_trace_bytes
@@ -21,12 +22,13 @@ app = typer.Typer()
 @app.command(
     epilog=example(
         "winnow init",
+        "winnow init --example frr",
         "winnow init --from compose.yaml",
         "winnow init my-target -- my-controller --listen 127.0.0.1:{openflow_port}",
     )
 )
 def init(
-    folder: Annotated[Path, typer.Argument(help="Where to write target.toml.")] = Path(),
+    folder: Annotated[Path | None, typer.Argument(help="Where to write target.toml.")] = None,
     command: Annotated[
         list[str] | None, typer.Argument(help="After --, the command that starts the controller.")
     ] = None,
@@ -34,15 +36,23 @@ def init(
     source: Annotated[
         Path | None, typer.Option("--from", metavar="FILE", help="Take a Compose file's services.")
     ] = None,
+    name: Annotated[
+        str, typer.Option("--example", metavar="NAME", help="Copy out Winnow's own targets/NAME.")
+    ] = "",
 ) -> None:
     """Write a commented target file, which tells Winnow how to run your controller."""
+    if sum(map(bool, (command, source, name))) > 1:
+        raise BadInputError("give either --from, --example or a command")
+    if name:
+        copy_example(name, folder := folder or Path("targets", name))
+        files = sorted(map(str, folder.glob("*.toml")))
+        finish("\n  ".join([f"Wrote {folder}, with these targets:", *files]), {"targets": files})
+    folder = folder or Path()
     path = folder if folder.suffix == ".toml" else folder / "target.toml"
     left_out: list[str] = []
     to_save: list[str] = []
     if source is None:
         written = target_text(path.resolve().parent.name, command or (), replicas)
-    elif command:
-        raise BadInputError("give either --from or a command")
     else:
         from winnow.onboarding.compose import ComposeFile
 

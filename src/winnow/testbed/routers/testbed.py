@@ -14,7 +14,7 @@ from socket import AF_NETLINK, NETLINK_ROUTE
 
 from winnow.fabric.routing import RoutedNetwork
 from winnow.fabric.wiring import Place
-from winnow.testbed.errors import ControllerError
+from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.processes.process import Process
 from winnow.testbed.routers.cables import Cables
 from winnow.testbed.routers.kernel import RouterKernel
@@ -56,6 +56,7 @@ class RouterTestbed(Testbed):
         self._kernels: dict[int, RouterKernel] = {}
         self._rewirings = -1  # the network's count, when the kernels were last made to agree
         self._powered = set(self._plans)
+        self._booting: list[int] = []  # that have power, and wait for their `prepare`
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
         self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
         self._macs: dict[Place, bytes] = {}
@@ -192,6 +193,25 @@ class RouterTestbed(Testbed):
                 stream.reset()
         for switch in sorted(self._plans.keys() - self._powered - wiring.down_switches):
             self._powered.add(switch)
+            if any(it.spec.prepare for it in self.machines[switch].members.values()):
+                self._booting.append(switch)
+            else:
+                self.supervisor.start(switch)
+
+    def finish_booting(self) -> None:
+        """A reboot has undone what `prepare` did to the kernel, so that runs again. It may now fail
+        over the files that it has made before.
+        """
+        if self._rewirings != self.network.rewirings and self.target.prepare_commands:
+            self._follow_the_network()
+        while self._booting:
+            switch = self._booting.pop()
+            for name in self.machines[switch].members:
+                try:
+                    self.prepare(self.machines[switch], name)
+                except StartError as error:
+                    self.recording.warn(f"after a reboot, {error}")
+            self._probe_anew()
             self.supervisor.start(switch)
 
     def _power_off(self, switch: int) -> None:
