@@ -10,7 +10,7 @@ the batch, as a barrier must. The testbed and the diagnosis of a trace both use 
 
 from typing import Generic, NamedTuple, TypeVar
 
-from winnow.protocols.southbound import SOUTHBOUND, type_of
+from winnow.protocols.southbound import ENTRY_WRITES, type_of
 from winnow.trace.scenarios.lines import Line
 
 _BATCH_S = 0.005
@@ -40,7 +40,7 @@ class Reordering(Generic[Item]):
         return True
 
     def take(self, connection: Connection, message: bytes, item: Item, now_s: float) -> list[Item]:
-        if connection[0] not in self.switches or type_of(message) != SOUTHBOUND.entry_write:
+        if connection[0] not in self.switches or type_of(message) not in ENTRY_WRITES:
             return [*self.end_batch(connection), item]
         self.batches.setdefault(connection, _Batch(now_s + _BATCH_S, [])).items.append(item)
         return []

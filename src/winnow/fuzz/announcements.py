@@ -13,14 +13,14 @@ from math import inf
 from msgspec.structs import replace
 
 from winnow.fuzz.terrain import Terrain
-from winnow.protocols.southbound import SOUTHBOUND
+from winnow.protocols.southbound import ENTRY_WRITES
 from winnow.trace.scenarios.fairness import CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
 # These may be caught while the next fault waits for the controller to act on a move.
-_ANSWERS = (SOUTHBOUND.entry_write, "BARRIER_REQUEST", "BARRIER_REPLY")
+_ANSWERS = (*ENTRY_WRITES, "BARRIER_REQUEST", "BARRIER_REPLY", "WRITE_REPLY")
 # For so many bursts after a switch has reconnected, no host moves to it. If its table-miss entry
 # may have been dropped, it sends no packet-ins until the controller next checks its tables.
 _UNSTEADY_AFTER_RECONNECT = 2
@@ -30,8 +30,8 @@ _LONG_HOLD = 1 / 20
 
 
 class Announcements:
-    def __init__(self, terrain: Terrain, grace_s: float) -> None:
-        self._terrain = terrain
+    def __init__(self, terrain: Terrain, grace_s: float, entry_write: str = "FLOW_MOD") -> None:
+        self._terrain, self._entry_write = terrain, entry_write
         self._grace_s = grace_s
         self._burst = 0
         self._now_s = self._calm_from_s = 0.0
@@ -120,7 +120,7 @@ class Announcements:
             return wanted
         # Only if nothing else is under way does a flow-mod at the new switch show that it heard.
         *traps, move = self._lines
-        acted = Selector(move.switch, "to-switch", SOUTHBOUND.entry_write)
+        acted = Selector(move.switch, "to-switch", self._entry_write)
         caught = {trap.selector.type if trap.selector else "an input" for trap in traps}
         # A second move needs only that the first has been read, and may race with its replication.
         # It has been once the controller has been idle for longer than its answer usually takes.

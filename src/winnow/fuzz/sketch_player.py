@@ -24,7 +24,7 @@ from winnow.fuzz.sketch import Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.protocols.interface import MessageClass
-from winnow.protocols.southbound import SOUTHBOUND, class_named
+from winnow.protocols.southbound import class_named
 from winnow.trace.scenarios.fairness import fair_faults, may_last, most_to_spare, quorums_of
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
@@ -74,7 +74,9 @@ class SketchPlayer:
         steering: Steering,
         knowledge: Knowledge,
     ) -> None:
-        self.announcements = Announcements(terrain, target.check.grace_s)
+        self.announcements = Announcements(
+            terrain, target.check.grace_s, target.protocol.entry_write
+        )
         self._target = target
         self._quorums = quorums_of(target)
         self._fair_faults = fair_faults(target)
@@ -156,9 +158,8 @@ class SketchPlayer:
     def _answer_s(self) -> float:
         """A generous bound on the time from a host's move to the first flow-mod, if one comes."""
         reactions = self._knowledge.reactions.get("host-move", {})
-        delays_s = (
-            each.delay_s for sign, each in reactions.items() if SOUTHBOUND.entry_write in sign
-        )
+        write = self._target.protocol.entry_write
+        delays_s = (each.delay_s for sign, each in reactions.items() if write in sign)
         return round(3 * min(delays_s, default=math.inf) + _LEAST_PATIENCE_S, 4)
 
     def _end_burst(self, timing: Line) -> list[Line]:
@@ -358,7 +359,7 @@ class SketchPlayer:
 
     def _is_droppable(self, selector: Selector) -> bool:
         if selector.type is not None:
-            return selector.type in _DROPPABLE_TYPES
+            return selector.type in _DROPPABLE_TYPES & self._target.protocol.losable
         # Without framing there is no message to aim at. With HTTP, the drop resets its connection.
         channel = Layout(self._target).channels.get(selector.channel or PEER_PORT)
         return channel is not None and channel.framing != "opaque"

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_connections
 from winnow.onboarding.omissions import omissions
-from winnow.protocols.southbound import SOUTHBOUND, type_of
+from winnow.protocols.southbound import ENTRY_WRITES, type_of
 from winnow.replay.learn.profile import learn_profile
 from winnow.testbed.errors import StartError
 from winnow.testbed.options import Options
@@ -33,7 +33,7 @@ _MOST_WATCH_S = 10.0
 
 class ReplicaReport(Struct, frozen=True):
     listening_seconds: float | None  # from the start of the run to its first connection
-    switches: int  # how many switches it sent a FEATURES_REQUEST to
+    switches: int  # how many switches it greeted, as OpenFlow does with a FEATURES_REQUEST
     hang_ups: int  # connections that it closed while nothing was wrong
 
 
@@ -81,9 +81,10 @@ def check_up(target: Target, topology: Topology, target_path: Path | None = None
     profile = learn_profile(trace, target.fingerprints)
     messages = [each for each in trace.records if isinstance(each, Message) and each.source < 0]
     states = Counter(each.name for each in trace.records if isinstance(each, StateChange))
+    adding = f"{target.protocol.entry_write} {target.protocol.adding}"
     return Checkup(
         startup_seconds=round(summary.startup_s, 3),
-        late_seconds=0.0 if "FLOW_MOD add" in profile.periodic else _late_s(trace),
+        late_seconds=0.0 if adding in profile.periodic else _late_s(trace),
         replicas=[
             _replica_report(trace, replica, scenario.faults_began_at)
             for replica in range(target.replicas)
@@ -161,7 +162,7 @@ def _late_s(trace: Trace) -> float:
     settles = [at for at, each in enumerate(trace.records) if isinstance(each, Settle)]
     watch = trace.records[settles[0] : settles[1]] if len(settles) > 1 else []
     messages = (each for each in watch if isinstance(each, Message) and each.dest >= 0)
-    times_us = [each.time_us for each in messages if type_of(each.data) == SOUTHBOUND.entry_write]
+    times_us = [each.time_us for each in messages if type_of(each.data) in ENTRY_WRITES]
     return round((times_us[-1] - watch[0].time_us) / 1e6, 3) if times_us else 0.0
 
 
@@ -169,9 +170,8 @@ def _replica_report(trace: Trace, replica: int, faults_began_at: int | None) -> 
     calm = trace.records[:faults_began_at]
     changes = [each for each in calm if isinstance(each, Connection) and each.replica == replica]
     sent = (each for each in calm if isinstance(each, Message) and each.source == ~replica)
-    greeted = {
-        each.dest for each in sent if each.dest >= 0 and type_of(each.data) == "FEATURES_REQUEST"
-    }
+    greetings = trace.header.target.protocol.greetings
+    greeted = {each.dest for each in sent if each.dest >= 0 and type_of(each.data) in greetings}
     return ReplicaReport(
         listening_seconds=round(changes[0].time_us / 1e6, 3) if changes else None,
         switches=len(greeted),

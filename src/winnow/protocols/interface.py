@@ -37,15 +37,11 @@ class WrittenEntry(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Southbound:
-    """One protocol. Each function takes a whole message, which may be malformed."""
+class MessageReader:
+    """Each function takes a whole message, which may be malformed."""
 
     classes: Mapping[str, MessageClass]  # by the name of each type of message
     subtypes: Mapping[str, tuple[str, ...]]  # of those types that have any
-    entry_write: str  # the type that writes a table entry
-    # Returns the whole messages at the start of a stream and the bytes that remain, or None in
-    # place of those if the start of the next message can never be found.
-    split: Callable[[bytes], tuple[list[bytes], bytes | None]]
     type_of: Callable[[bytes], str]
     subtype_of: Callable[[bytes], str | None]
     class_of: Callable[[bytes], MessageClass | None]
@@ -60,3 +56,16 @@ class Southbound:
         """The name of a class's only type."""
         (name,) = self.types_of(wanted)
         return name
+
+
+@dataclass(frozen=True)
+class Southbound(MessageReader):
+    """One protocol."""
+
+    name: str
+    entry_write: str  # the type that writes a table entry
+    adding: str  # and its subtype if the entry is new
+    answers_writes: bool  # whether each write gets a reply, for which a controller may wait
+    claim: str  # the type that asks to be master, if there is one
+    greetings: tuple[str, ...]  # the types with which a controller takes a switch on
+    losable: frozenset[str]  # to drop a message of any other type resets its connection

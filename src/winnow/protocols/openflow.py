@@ -3,6 +3,7 @@
 import struct
 from typing import Literal, get_args
 
+from winnow.protocols.ethernet import ETHERTYPES, payload_name
 from winnow.protocols.interface import MessageClass, Southbound, WrittenEntry
 
 # In the order of their numbers.
@@ -37,8 +38,6 @@ _FLOW_COMMANDS = ("add", "modify", "modify", "delete", "delete")
 _ROLES = ("query", "equal", "master", "slave")
 _MULTIPARTS = {0: "desc", 1: "flow", 3: "table", 4: "port", 6: "group", 7: "group-desc"}
 _MULTIPARTS |= {12: "table-features", 13: "port-desc"}
-_ETHERTYPES = {0x0800: "ipv4", 0x0806: "arp", 0x86DD: "ipv6", 0x88CC: "lldp"}
-_VLAN_TAG = 0x8100
 
 _HEADER_BYTES = 8
 _FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the length of the match
@@ -62,7 +61,7 @@ _PACKET_IN, _PACKET_OUT = TYPE_NUMBERS["PACKET_IN"], TYPE_NUMBERS["PACKET_OUT"]
 _SUBTYPES: dict[str, tuple[str, ...]] = {
     TYPE_NAMES[number]: tuple(dict.fromkeys(words.values()))
     for number, (_, words) in _TELLING_BYTES.items()
-} | dict.fromkeys(("PACKET_IN", "PACKET_OUT"), tuple(_ETHERTYPES.values()))
+} | dict.fromkeys(("PACKET_IN", "PACKET_OUT"), tuple(ETHERTYPES.values()))
 
 
 def subtype_of(message: bytes) -> str | None:
@@ -75,20 +74,16 @@ def subtype_of(message: bytes) -> str | None:
         return words.get(message[offset]) if offset < len(message) else None
     if number == _PACKET_IN:
         match_bytes = int.from_bytes(message[26:28])
-        return _protocol_of(message, 24 + (match_bytes + 7) // 8 * 8 + 2)
+        return payload_name(message, 24 + (match_bytes + 7) // 8 * 8 + 2)
     if number == _PACKET_OUT:
-        return _protocol_of(message, 24 + int.from_bytes(message[16:18]))
+        return payload_name(message, 24 + int.from_bytes(message[16:18]))
     return None
 
 
-def _protocol_of(message: bytes, frame_at: int) -> str | None:
-    ethertype = int.from_bytes(message[frame_at + 12 : frame_at + 14])
-    if ethertype == _VLAN_TAG:
-        ethertype = int.from_bytes(message[frame_at + 16 : frame_at + 18])
-    return _ETHERTYPES.get(ethertype)
-
-
-def _split(stream: bytes) -> tuple[list[bytes], bytes | None]:
+def split_messages(stream: bytes) -> tuple[list[bytes], bytes | None]:
+    """Returns the whole messages at the start of a stream and the bytes that remain, or None in
+    place of those if the start of the next message can never be found.
+    """
     messages: list[bytes] = []
     start, size = 0, len(stream)
     while size - start >= _HEADER_BYTES:
@@ -148,10 +143,15 @@ def _class_of(message: bytes) -> MessageClass | None:
 
 
 OPENFLOW = Southbound(
+    name="OpenFlow 1.3",
     classes=_CLASSES,
     subtypes=_SUBTYPES,
     entry_write="FLOW_MOD",
-    split=_split,
+    adding="add",
+    answers_writes=False,
+    claim="ROLE_REQUEST",
+    greetings=("FEATURES_REQUEST",),
+    losable=frozenset(TYPE_NAMES),
     type_of=type_of,
     subtype_of=subtype_of,
     class_of=_class_of,

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.fabric.openflow.describe import describe_message
+from winnow.fabric.by_protocol import describe_message
 from winnow.protocols.southbound import type_of
 from winnow.trace.events import (
     Caught,

@@ -22,6 +22,7 @@ from winnow.testbed.judge.states import Groups, StateInvariant
 from winnow.testbed.logs.log_files import is_cut
 from winnow.testbed.logs.log_watch import LogWatch
 from winnow.testbed.openflow.control import ControlPort
+from winnow.testbed.openflow.dialing import OpenFlowPort
 from winnow.testbed.openflow.switch_processes import make_network
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
@@ -185,7 +186,7 @@ class Deployment:
         for number, replica in enumerate(self.replicas):
             opener = switches_opener(self.exchange, target.openflow, replica.main)
             listener = wiring.dial(replica.main.id, addresses.openflow_ports[number])
-            self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
+            self.control_ports.append(OpenFlowPort(number, self.exchange, opener, listener))
         resources.callback(self.stop)
 
     def _serves_switches(self, process: ProcessId) -> bool:

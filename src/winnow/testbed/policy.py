@@ -24,6 +24,7 @@ class Channel:
     # the exchange calls this, which resets the whole connection.
     reset: Callable[[], None] | None = None
     is_open: bool = True
+    can_skip: Callable[[bytes], bool] | None = None  # says which messages need no such reset
 
 
 class TimerOrder(NamedTuple):

@@ -229,7 +229,7 @@ class Testbed(Deployment):
         now_s, network = self.poller.now_s, self.network
         self.supervisor.tend(now_s, starts_the_due=not self.exchange.turns)
         for port in self.control_ports:
-            port.dial(now_s)
+            port.tend(now_s)
         if network.next_expiry_s <= now_s:
             network.expire(now_s)
             self.exchange.send_from_switches(self.recording.next_position - 1)

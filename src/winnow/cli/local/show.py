@@ -12,7 +12,6 @@ import typer
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.cli.output import example, finish, invocation, printable
 from winnow.cli.trace_argument import TraceArgument
-from winnow.protocols.southbound import SOUTHBOUND
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.file import read_trace
@@ -122,7 +121,7 @@ def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
     ):
         for name in named.difference(there):
             raise BadInputError(f"--{what}: there is no {what} {name} (it has {listing(there)})")
-    known = [*SOUTHBOUND.classes, *ACTIONS, *(state.name for state in target.states)]
+    known = [*target.protocol.classes, *ACTIONS, *(state.name for state in target.states)]
     for name in types:
         if name.lower() not in map(str.lower, known):
             raise BadInputError(f'--type: there is no type "{name}" ({suggestion(name, known)})')

@@ -19,8 +19,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from winnow.protocols.interface import MessageClass
-from winnow.protocols.southbound import SOUTHBOUND, type_of
+from winnow.protocols.southbound import type_of
 from winnow.replay.derive import limits
 from winnow.replay.graph import START, Edge
 from winnow.replay.history import Habits
@@ -31,9 +30,6 @@ from winnow.trace.scenarios.lines import ALL_PROCESSES, Selector
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.layout import Layout
 
-_CLAIM_OF_MASTERSHIP = Selector(
-    direction="to-switch", type=SOUTHBOUND.type_for(MessageClass.CLAIM), subtype="master"
-)
 _ALL_TIMERS = Selector(timers=ALL_PROCESSES)
 # The winner's timer fired a little before its victory showed, since the votes take their time.
 _FIRED_AT_SHARE = 0.8
@@ -67,10 +63,13 @@ def _derived(trace: Trace, habits: Habits) -> Iterator[Edge]:
             yield from _elections_of(Selector(state=state.name), process, trace, habits)
     # Controllers that do not speak to each other leave the choice of a master to their store.
     routes = (each.route for each in trace.records if type(each) is Message and each.route)
-    if habits.has_leader and any(
-        each.sender == each.receiver == layout.controller for each in routes
+    if (
+        target.protocol.claim
+        and habits.has_leader
+        and any(each.sender == each.receiver == layout.controller for each in routes)
     ):
-        yield from _elections_of(_CLAIM_OF_MASTERSHIP, layout.controller, trace, habits)
+        claim = Selector(direction="to-switch", type=target.protocol.claim, subtype="master")
+        yield from _elections_of(claim, layout.controller, trace, habits)
     yield from _restarts(trace, layout.controller)
 
 

@@ -24,7 +24,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.protocols.interface import MessageClass
-from winnow.protocols.southbound import SOUTHBOUND, class_named, full_type_of, type_of
+from winnow.protocols.southbound import ENTRY_WRITES, SOUTHBOUND, class_named, full_type_of, type_of
 from winnow.replay.derive import limits
 from winnow.replay.derive.absent import IN_PORT
 from winnow.replay.derive.reading import Mark
@@ -102,9 +102,8 @@ def last_writers(trace: Trace, bursts: list[list[Mark]], habits: Habits) -> tupl
             last = next(iter(writes[write.entry].values()))
             if writes[write.entry][write.writer].content != last.content:
                 since = next(mark for mark in reversed(inputs) if mark.position < write.position)
-                flow_mods = Selector(
-                    write.switch, "to-switch", SOUTHBOUND.entry_write, ~last.writer
-                )
+                entry_write = trace.header.target.protocol.entry_write
+                flow_mods = Selector(write.switch, "to-switch", entry_write, ~last.writer)
                 after_s = (trace.records[last.position].time_us - inputs[-1].time_us) / 1e6
                 edges[write.switch] = _late(
                     flow_mods, since.number, inputs[-1].number, after_s, habits
@@ -166,7 +165,7 @@ def _late_edges_in(burst: Burst, habits: Habits) -> Iterator[Edge]:
     last = burst[-2]
     writers = defaultdict(set)
     for each in (wave.fingerprint for step in burst for wave in step.waves):
-        if each.type == SOUTHBOUND.entry_write and each.switch is not None:
+        if each.type in ENTRY_WRITES and each.switch is not None:
             writers[each.switch].add(each.replica)
     contested = {switch for switch, replicas in writers.items() if len(replicas) > 1}
     since: dict[Selector, int | None] = {}
@@ -188,7 +187,7 @@ def _class_of(wave: Wave, contested: Container[int | None]) -> Selector | None:
     replicas write to the same switch.
     """
     whole = wave.fingerprint
-    if whole.type == SOUTHBOUND.entry_write and whole.switch in contested:
+    if whole.type in ENTRY_WRITES and whole.switch in contested:
         return replace(whole, subtype=None)
     is_heard = _is_a_question(whole.type) if whole.type else not whole.state
     kind = replace(whole, switch=None, replica=None, sender=None, receiver=None)

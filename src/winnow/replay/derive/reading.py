@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from winnow.protocols.interface import MessageClass
-from winnow.protocols.southbound import SOUTHBOUND, class_named
+from winnow.protocols.southbound import ENTRY_WRITES, SOUTHBOUND, class_named
 from winnow.replay.derive.waves import WaveGatherer, is_report
 from winnow.replay.history import Aim, Burst, PlayedLine
 from winnow.replay.learn.fingerprints import Fingerprinter
@@ -202,7 +202,7 @@ class BurstReader:
                 kind = self._fingerprinter.form_of(message).content.type
                 if class_named(kind) is MessageClass.FRAME_IN and is_report(message, self._records):
                     reported.add(message.source)
-                elif kind == SOUTHBOUND.entry_write and message.dest in reported:
+                elif kind in ENTRY_WRITES and message.dest in reported:
                     answered[message.dest] = None
         return tuple(answered)
 

@@ -201,7 +201,8 @@ class ChatterFilter:
         elif way in self._due and form.kind.startswith(self._due[way][0]):
             is_chatter &= event.time_us > self._due.pop(way)[1]
         elif is_chatter and event.dest >= 0 and "_REQUEST" in form.kind:
-            prompt = event.cause if "ROLE" in form.kind else self._answers.get(back)
+            is_of_roles = "ROLE" in form.kind or form.kind.startswith("ARBITRATION_")
+            prompt = event.cause if is_of_roles else self._answers.get(back)
             is_chatter = not self._follows_at_once(event, prompt)
         if is_chatter:
             return True

@@ -12,7 +12,7 @@ from itertools import dropwhile
 from msgspec.structs import replace
 
 from winnow.protocols.interface import MessageClass
-from winnow.protocols.southbound import SOUTHBOUND, class_of, full_type_of
+from winnow.protocols.southbound import class_of, full_type_of
 from winnow.replay.attempt import Extra
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
@@ -130,7 +130,8 @@ def unfinished_warmup(recording: FailedRun) -> Iterator[Rewrite]:
     before = (it for it in recording.recent if since_s < it.at_s < kill.at_s)
     starts = (it for it in before if (it.line.do, it.line.replica) == ("controller-start", replica))
     if start := next(starts, None):
-        write = Selector(None, "to-switch", SOUTHBOUND.entry_write, replica, subtype="add")
+        protocol = recording.target.protocol
+        write = Selector(None, "to-switch", protocol.entry_write, replica, subtype=protocol.adding)
         frames = [replace(recording.frame, wait_s=0.0)] if recording.frame else []
         extras = (*after(start.number, replace(SETTLE, after=write)), *after(kill.number, *frames))
         yield Rewrite("unfinished-warmup", numbers_of((start.failure, start, kill)), extras)

@@ -17,7 +17,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from winnow.fabric.openflow.describe import describe_message
+from winnow.fabric.by_protocol import describe_message
 from winnow.report.why.cookies import Cookies
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.scenarios.shapes import name_in

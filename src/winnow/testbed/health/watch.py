@@ -96,7 +96,7 @@ class HealthWatch:
                 return f"{member} was not ready {limit}: {member.why_unready}"
         for port in self._ports:
             if port.health.phase is Phase.OVERDUE and not port.has_been_reached:
-                return f"replica {port.replica} accepted no OpenFlow connection {limit}"
+                return f"replica {port.replica} {port.why_unreached[0]} {limit}"
         return ""
 
     @property
@@ -140,9 +140,7 @@ class HealthWatch:
         is_needed = self._deployment.are_all_in_service and (
             not port.health.may_stand_by or self._served_last(port)
         )
-        return (
-            is_needed and port.has_been_reached and not (port.has_any or port.listener.was_refused)
-        )
+        return is_needed and port.leaves_calls_waiting
 
     def why_deadlock_is_hidden(self) -> str:
         """Names a replica that seemed deadlocked until it lost its connections, or returns ""."""

@@ -35,14 +35,14 @@ def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> S
     """Settles, and does so again if a half-open connection may be what kept the network unsound.
 
     A controller finds such a connection only by its own timeout, which may be as long as `startup`.
-    Its `grace` begins then.
+    Its `grace` begins then. It is the same with a switch that it has yet to call again.
     """
     check, began_s = testbed.target.check, testbed.now_s
     settled = settle_once()
 
     def noticed_by_s() -> float:
         ports = testbed.control_ports
-        return max((port.half_open.noticed_by_s(check.startup_s) for port in ports), default=0.0)
+        return max((port.noticed_by_s(check.startup_s) for port in ports), default=0.0)
 
     def is_over() -> bool:
         return _is_mended(testbed, settled.violation) or testbed.now_s >= noticed_by_s()
@@ -50,7 +50,8 @@ def after_any_timeout(testbed: Testbed, settle_once: Callable[[], Settled]) -> S
     is_unsound = (settled.violation or settled.unjudged) and not testbed.crash
     if not is_unsound or noticed_by_s() <= began_s + _AT_ONCE_IN_GRACES * check.grace_s:
         return settled
-    testbed.run_until(is_over, began_s + check.startup_s - testbed.now_s)
+    backoff_s = max((port.longest_backoff_s for port in testbed.control_ports), default=0.0)
+    testbed.run_until(is_over, began_s + check.startup_s + backoff_s - testbed.now_s)
     return settle_once()
 
 

@@ -88,9 +88,9 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
         _fail(f"{what}. Mend its `ready`; {if_slow}", member.log_tail)
     for replica, port in zip(testbed.replicas, testbed.control_ports, strict=True):
         if not port.has_been_reached:
-            what = f"replica {replica.number} accepted no OpenFlow connection within {limit_s:g} s"
-            remedy = f"It must listen at 127.0.0.1 on {{openflow_port}}; {if_slow}"
-            _fail(f"{what}. {remedy}", replica.log_tail)
+            omission, remedy = port.why_unreached
+            what = f"replica {replica.number} {omission} within {limit_s:g} s"
+            _fail(f"{what}. {remedy}; {if_slow}", replica.log_tail)
     # Routers with detours are correct before all their sessions are up. Some links may have none.
     wiring = testbed.wiring
     testbed.run_until(lambda: not wiring.has_links_without_a_session, testbed.target.check.grace_s)
@@ -342,7 +342,8 @@ def _why_unconnected(testbed: Testbed) -> str:
         return "the switches could not stay connected to a majority of the replicas"
     if 2 * sum(port.is_flapping for port in testbed.control_ports) > len(testbed.control_ports):
         return "the switches could not stay connected to a majority of the replicas"
-    return "the controller has said nothing in OpenFlow 1.3" if _is_mute(testbed) else ""
+    protocol = testbed.target.protocol.name
+    return f"the controller has said nothing in {protocol}" if _is_mute(testbed) else ""
 
 
 def _is_mute(testbed: Testbed) -> bool:

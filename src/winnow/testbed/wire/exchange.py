@@ -117,7 +117,7 @@ class Exchange:
             self._held[position] = (channel, data)
             channel.held += 1
         else:
-            self._lose(channel)
+            self._lose(channel, data)
 
     def _deliver(self, position: int, channel: Channel, data: bytes) -> None:
         route = channel.route
@@ -135,13 +135,13 @@ class Exchange:
             channel.deliver(data)
             self.send_from_switches(position)
 
-    def _lose(self, channel: Channel) -> None:
+    def _lose(self, channel: Channel, data: bytes) -> None:
         """Deals with a lost message.
 
         If its protocol cannot survive a missing message, as HTTP cannot, the whole connection is
         reset, since real TCP never leaves a gap in a stream.
         """
-        if channel.reset and channel.is_open:
+        if channel.reset and channel.is_open and not (channel.can_skip and channel.can_skip(data)):
             channel.reset()
 
     def send_from_switches(self, cause: int) -> None:
@@ -205,4 +205,4 @@ class Exchange:
             self.quiet.released()
             self._deliver(position, channel, data)
         else:
-            self._lose(channel)
+            self._lose(channel, data)

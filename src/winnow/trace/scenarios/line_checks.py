@@ -219,10 +219,11 @@ class LineChecker:
             self._check_replica(selector.replica)
             self._check_replica(selector.sender, selector.sender_process)
             self._check_replica(selector.receiver, selector.receiver_process)
-            check_choice(selector.type, tuple(SOUTHBOUND.classes), "there is no message type {}")
+            protocol = self._target.protocol if self._target else SOUTHBOUND
+            check_choice(selector.type, tuple(protocol.classes), "there is no message type {}")
             no_subtype = f"{selector.type or 'a message with no type'} has no subtype {{}}"
             check_choice(
-                selector.subtype, SOUTHBOUND.subtypes.get(selector.type or "", ()), no_subtype
+                selector.subtype, protocol.subtypes.get(selector.type or "", ()), no_subtype
             )
             if self._states is not None:
                 check_choice(selector.state, self._states, "the target has no [[state]] {}")

@@ -10,6 +10,8 @@ from msgspec.structs import force_setattr, replace
 from winnow.builds.records import Bundle as Bundle
 from winnow.builds.records import Image, UnfrozenFiles
 from winnow.builds.records import TargetFile as TargetFile
+from winnow.protocols.interface import Southbound
+from winnow.protocols.southbound import PROTOCOLS
 from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
@@ -218,6 +220,11 @@ class Target(Settings, frozen=True):
     def controls_switches(self) -> bool:
         """Whether Winnow's emulated switches connect to its replicas."""
         return not (self.openflow.own_switches or self.routers)
+
+    @property
+    def protocol(self) -> Southbound:
+        """What its replicas speak with the switches."""
+        return PROTOCOLS["openflow"]
 
     @property
     def filed_under(self) -> str:
