@@ -72,5 +72,5 @@ chaos: dev
 # After a change to the dependencies in pyproject.toml. Needs uv.
 LOCK := uv pip compile --quiet --generate-hashes --no-header --no-annotate --python-version 3.11
 lock:
-	$(LOCK) --extra dev pyproject.toml -o requirements-dev.txt
+	$(LOCK) --extra dev --extra grpc pyproject.toml -o requirements-dev.txt
 	$(LOCK) --extra checkout --constraint requirements-dev.txt pyproject.toml -o requirements.txt
