@@ -93,7 +93,9 @@ class Deployment:
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
         self.workspace = workspace = Workspace(target, self.topology, resources)
-        self.evidence = options.evidence and EvidenceFolder(options.evidence, workspace, resources)
+        self.evidence = (
+            EvidenceFolder(options.evidence, workspace, resources) if options.evidence else None
+        )
         self.judge = Judge(target, workspace)
         self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
