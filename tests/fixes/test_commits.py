@@ -1,8 +1,11 @@
 """`winnow bisect` over a git repository, whose build step writes the controller's mode."""
 
 import json
+import os
+import select
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -77,6 +80,25 @@ def test_a_commit_that_is_wrongly_called_good_blames_no_later_one(trace: Path) -
     commit("innocent")
     done = winnow("bisect", trace, "--good", called_good, "--build-command", BUILD)
     assert (done.returncode, "already in the oldest build" in done.stdout) == (4, True)
+
+
+def test_the_limit_of_time_ends_a_build_and_its_children(trace: Path, tmp_path: Path) -> None:
+    commit("has-the-bug", BAD)
+    build = f"sleep 100000 & echo $! > {tmp_path}/pid; wait"
+    words = "--good", "v1", "--build-command", build, "--max-seconds", "3"
+    (probe,) = as_json("bisect", trace, *words, status=4)["probes"]
+    assert probe["reason"] == "the time ran out before it was built"
+    with suppress(FileNotFoundError, ProcessLookupError):
+        child = os.pidfd_open(int((tmp_path / "pid").read_text()))
+        assert select.select([child], [], [], 60)[0]
+        os.close(child)
+
+
+def test_the_limit_of_time_ends_an_install(trace: Path) -> None:
+    target = Path("controller/target.toml")
+    target.write_text(f'install = ["sleep", "100000"]\n{target.read_text()}')
+    found = as_json("fixed", trace, "--target", target, "--max-seconds", "2", status=4)
+    assert found["verdict"] == "inconclusive"
 
 
 def test_a_revision_that_does_not_exist_is_bad_input(trace: Path) -> None:

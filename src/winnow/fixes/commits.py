@@ -5,12 +5,14 @@ They are checked out and built in a clone, so the user's own files and branch ar
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import tomllib
 from contextlib import suppress
 from pathlib import Path
 
+from winnow.testbed.system.reaper import descendants, send_signal
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import read_text
 from winnow.trace.removal import remove_folder
@@ -157,7 +159,7 @@ class Repository:
             return ""
         # A pipe would stay open for as long as any daemon that the build has left behind.
         with tempfile.TemporaryFile() as log:
-            built = subprocess.run(
+            built = subprocess.Popen(
                 command,
                 shell=True,
                 executable=shutil.which("bash"),  # as in the GitHub Action, or else /bin/sh
@@ -166,6 +168,12 @@ class Repository:
                 stdout=log,
                 stderr=subprocess.STDOUT,
             )
+            try:
+                built.wait()
+            except BaseException:  # Ctrl-C, or the end of its time
+                send_signal([built.pid, *descendants(built.pid)], signal.SIGKILL)
+                built.wait()
+                raise
             log.seek(0)
             output = log.read().decode(errors="replace").splitlines()
         tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])

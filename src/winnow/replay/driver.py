@@ -319,6 +319,7 @@ class Replayer:
         header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
         header = replace(header, flushes_lines=self._trace.header.flushes_lines)
         header = replace(header, sees_children_die=self._trace.header.sees_children_die)
+        header = replace(header, sees_servers_fail=self._trace.header.sees_servers_fail)
         header = replace(header, parts_temporary_files=self._trace.header.parts_temporary_files)
         return replace(header, probes_during_faults=self._trace.header.probes_during_faults)
 

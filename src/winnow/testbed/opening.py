@@ -72,6 +72,7 @@ def open_run(
         options = replace(options, follows_real_frames=header.follows_real_frames)
         options = replace(options, flushes_lines=header.flushes_lines)
         options = replace(options, sees_children_die=header.sees_children_die)
+        options = replace(options, sees_servers_fail=header.sees_servers_fail)
         options = replace(options, parts_temporary_files=header.parts_temporary_files)
         options = replace(options, notes_opened_files=_notes_opened_files(header, options))
         options = replace(options, evidence=options.evidence and options.evidence / header.run_id)

@@ -21,6 +21,7 @@ class Options(Struct, frozen=True):
     follows_real_frames: bool = False  # which `open_run` copies from the header too
     flushes_lines: bool = False  # and this
     sees_children_die: bool = False  # and this
+    sees_servers_fail: bool = False  # and this
     parts_temporary_files: bool = False  # and this
     # In a replay on another build, the recorded crash. It then counts in any child process too.
     sought_crash: Violation | None = None

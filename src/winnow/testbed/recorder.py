@@ -59,7 +59,7 @@ def record(
     header = new_header(made_by, target, topology, seed, seeds)
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
     header = replace(header, flushes_lines=True, probes_during_faults=True, sees_children_die=True)
-    header = replace(header, parts_temporary_files=True)
+    header = replace(header, parts_temporary_files=True, sees_servers_fail=True)
     summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
     is_in_doubt = summary.doubt and not summary.is_excused
     is_by_skipping = bool(summary.trouble and summary.trouble.reason is Reason.SKIPPED_TIME)

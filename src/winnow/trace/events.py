@@ -147,6 +147,8 @@ class Header(Struct, frozen=True):
     sees_children_die: bool = False
     # Whether each machine has a TMPDIR of its own. In a replay it has if it had in the recording.
     parts_temporary_files: bool = False
+    # Whether the failing exit of a child that serves its command's port is a crash, likewise.
+    sees_servers_fail: bool = False
 
 
 class Summary(Struct, frozen=True):

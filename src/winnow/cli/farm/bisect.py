@@ -125,8 +125,9 @@ def bisect(
         @lru_cache(maxsize=1)
         def load(commit: str) -> Target:
             note(f"{repository.describe(commit)}:")
-            place = repository.build(commit, path, build_command)
-            built = load_target_with(place, env)
+            with fixes.stopped_at(deadline_s):
+                place = repository.build(commit, path, build_command)
+                built = load_target_with(place, env)
             doubts[commit] = repository.doubt_about(place, built, build_command)
             return built
 

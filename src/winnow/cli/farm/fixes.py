@@ -1,7 +1,10 @@
 """`winnow fixed`, which checks a fix, and the code that `regress` and `bisect` share with it."""
 
 import math
+import signal
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -42,7 +45,7 @@ ConfidenceOption = Annotated[
 ]
 MaxSecondsOption = Annotated[
     float | None,
-    typer.Option(min=0, metavar="S", help="Stop replaying after this long. That clears no build."),
+    typer.Option(min=0, metavar="S", help="Stop after this long. That clears no build."),
 ]
 TimesOption = Annotated[
     int, typer.Option(min=1, metavar="N", help="Clean replays to ask for, at the least.")
@@ -124,17 +127,15 @@ def fixed(
         site = FarmReplays(client, deadline_s=deadline_s, tell=progress.count)
         workers = client.farm().workers
     else:
-        options.install_aloud(comparable_build(recorded, judged))
-        options.install_aloud(recorded)
+        install_by(deadline_s, comparable_build(recorded, judged), recorded)
         site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
         workers = site.at_once
     pace = Pace(workers >= _WORKERS_TO_HURRY, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
     if bug_id is not None:
-        finding = _tell_the_farm(
-            bug_id, finding, target, as_judged_in(finding, judged), current, target_path
-        )
+        judged = as_judged_in(finding, judged)
+        finding = _tell_the_farm(bug_id, finding, target, judged, current, target_path, deadline_s)
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
     finish(_describe(finding), result, Status.of(verdict_on(finding)))
@@ -159,6 +160,44 @@ class _Progress:
 
 def deadline_after(max_seconds: float | None) -> float:
     return math.inf if max_seconds is None else time.monotonic() + max_seconds
+
+
+class OutOfTimeError(BadInputError):
+    pass
+
+
+class _TimeIsUp(BaseException):
+    """Like Ctrl-C, it passes through all that would take an error for the build's."""
+
+
+@contextmanager
+def stopped_at(deadline_s: float) -> Iterator[None]:
+    """Interrupts a build or an install at the deadline, and raises OutOfTimeError."""
+
+    def interrupt(*_: object) -> None:
+        raise _TimeIsUp
+
+    if deadline_s == math.inf:
+        yield
+        return
+    earlier = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, max(deadline_s - time.monotonic(), 1e-3))
+        try:
+            yield
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+    except _TimeIsUp:
+        raise OutOfTimeError("the time ran out before it was built") from None
+    finally:
+        signal.signal(signal.SIGALRM, earlier)
+
+
+def install_by(deadline_s: float, *builds: Target) -> None:
+    """If the time runs out, no replay is made, and the check says so."""
+    with suppress(OutOfTimeError), stopped_at(deadline_s):
+        for build in builds:
+            options.install_aloud(build)
 
 
 def under(judge: Path | None, build: Target) -> Target:
@@ -272,6 +311,7 @@ def _tell_the_farm(
     judged: Target | None = None,
     is_current: bool = False,
     checkout: Path | None = None,
+    deadline_s: float = math.inf,
 ) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
@@ -303,7 +343,7 @@ def _tell_the_farm(
             )
         try:
             if has_workers:
-                owed = _replay_other_failures(client, known, judged or target)
+                owed = _replay_other_failures(client, known, judged or target, deadline_s)
                 jobs = jobs or owed
         except NotFixedError as error:
             jobs += error.jobs
@@ -332,7 +372,9 @@ def _tell_the_farm(
     return finding
 
 
-def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list[str]:
+def _replay_other_failures(
+    client: "Client", bug: "Bug", target: Target, deadline_s: float
+) -> list[str]:
     """Returns the unsorted duplicates whose replays are left to a later check."""
     from winnow.farm.client import FarmError, TokenError
     from winnow.farm.rechecks.farm_replays import FarmReplays
@@ -340,12 +382,15 @@ def _replay_other_failures(client: "Client", bug: "Bug", target: Target) -> list
 
     note("The farm is replaying the bug's other failures on this build.")
     try:
-        told, owed = sort_leftovers(client, bug, target, FarmReplays(client))
+        told, owed = sort_leftovers(client, bug, target, FarmReplays(client, deadline_s=deadline_s))
     except (FarmError, BadInputError) as error:
         if isinstance(error, TokenError) and bug.state == "fixed":
             raise  # they were replayed when it was closed
         reason = f"the bug's other failures could not be replayed: {error}"
         raise NotFixedError("inconclusive", reason) from error
+    if time.monotonic() > deadline_s:
+        reason = "the time ran out while the bug's other failures were replayed"
+        raise NotFixedError("inconclusive", f"{reason}. {told}" if told else reason)
     note(told or "None fails.")
     if owed:
         note("A night will replay its unsorted duplicates once no other bug is in their way.")

@@ -91,7 +91,7 @@ def regress(
         latest_s = min(began_s + seconds + _OVERRUN_S, deadline_s)
         site = _farm_site(connect(), target, bool(on_farm), latest_s)
     if traces and site is None:
-        options.install_aloud(target)
+        fixes.install_by(deadline_s, target)
         if not results:
             fetch_bundles(connect(), (trace for each in traces.values() for trace in each.found))
     site, assurance = site or fixes.replays_here(jobs, deadline_s), Assurance(confidence, times)

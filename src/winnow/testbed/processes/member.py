@@ -20,9 +20,11 @@ from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
+from winnow.testbed.processes.servers import servers_among
 from winnow.testbed.processes.unflushed import unflushed_lines
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.system.addresses import COMMANDS, ProcessId
+from winnow.testbed.system.deaths import mark_as_server
 from winnow.testbed.system.poller import Poller
 from winnow.testbed.system.reaper import FELLOW_VARIABLE
 from winnow.testbed.wire.wiring import ProcessWiring
@@ -90,6 +92,7 @@ class Member:
         seeds = self.around.options.seeds
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of its present build come first
+        self._pids_at_rest: list[int] = []
         self._roots: dict[bool, ImageRoot] = {}  # by whether it is the old build's
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
@@ -239,6 +242,22 @@ class Member:
         self.process.ends_with_any_death = seeks_crashes and self.around.options.sees_children_die
         self.is_alive, self.is_due, self.is_overdue = True, False, False
 
+    def find_servers(self, is_settled: bool) -> None:
+        """Looks for the children that serve its ports, unless they are the same as last time."""
+        process, wiring = self.process, self.around.wiring
+        if not (process and self.is_running and self.around.options.sees_servers_fail):
+            return
+        pids = process.probe.descendants() if process.ends_with_any_death else []
+        if len(pids) < 2 or (is_settled and pids == self._pids_at_rest):
+            return
+        self._pids_at_rest = pids if is_settled else []
+        of_switches = wiring.addresses.openflow_ports[self.id.machine] if is_settled else None
+        sockets = wiring.dial(self.id, 0).stack.tcp_sockets()
+        found = servers_among(pids, sockets, wiring.addresses.ports_of(self.id), of_switches)
+        for pid in found - process.servers - {pids[0]}:
+            process.servers.add(pid)
+            mark_as_server(pid)
+
     def kill(self) -> None:
         if self.process:
             is_untraced = self.is_alive and not self.around.clock.tracing
@@ -265,6 +284,8 @@ class Member:
         """
         if self.process and self.is_alive:
             self.is_stopping, self.process.ends_with_any_death = True, False
+            for pid in self.process.servers:
+                mark_as_server(pid, is_one=False)
             image = self.spec.image
             number = (image and image.stop_signal) or signal.SIGTERM
             self.process.send_signal(number, is_for_all=not image)

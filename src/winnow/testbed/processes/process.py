@@ -99,6 +99,7 @@ class Process:
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.deaths = Deaths()  # of its processes that have died of a fault
         self.ends_with_any_death = False  # and not only with that of the command's own process
+        self.servers: set[int] = set()  # its children whose failing exit ends it; see servers.py
         self.exit_status: int | None = None  # negative for a signal
         self.has_lost_its_reaper = False  # as when a service manager stops all of Winnow
         poller.watch(self._output.descriptor, lambda: self._output.serve(poller))
@@ -121,7 +122,8 @@ class Process:
             place = f" {self.stack}" if self.stack and self.stack.frames else ""
             note = " (a child's fault counts too)" if place and self.ends_with_any_death else ""
             return f"was killed by signal {-self.exit_status}{place}{note}"
-        return f"exited with status {self.exit_status}"
+        note = " (in the child that served its port)" if self.deaths.of_a_server else ""
+        return f"exited with status {self.exit_status}{note}"
 
     @property
     def ending_and_last_line(self) -> str:

@@ -103,6 +103,8 @@ class Supervisor:
         member.process.read_news()  # of the deaths that came before
         self._note_deaths(member)
         self._starting.remove(member)
+        if not self._feature_tests.is_first_start:  # at which a supervisor may try until it works
+            member.find_servers(is_settled=False)
         for death in self._feature_tests.replaced(member):
             member.process.deaths.excused.remove(death)
             if member.process.ends_with_any_death and member.process.exit_status is None:
@@ -134,6 +136,8 @@ class Supervisor:
             endings += process.deaths.counted[-1:]
             for death in process.deaths.excused:
                 self._warn_of(member, death)
+        if process.deaths.of_a_server and process.exit_status is None:
+            process.end_with(process.deaths.of_a_server)
         for death in endings:
             self._judge(member, death)
 
@@ -148,6 +152,11 @@ class Supervisor:
     def _warn_of(self, member: Member, death: Death) -> None:
         how = f"signal {-death.status}" if death.status < 0 else "a fault"
         self.warnings[f"a process of {member} died of {how} {death.stack}".rstrip()] = None
+
+    def note_settled(self) -> None:
+        for member in self.members:
+            if member not in self._starting:
+                member.find_servers(is_settled=True)
 
     def mark_logs(self) -> None:
         """Notes that a group of inputs begins, which all that has been logged so far is before."""

@@ -6,6 +6,7 @@ of the command's reaper.
 """
 
 import os
+import resource
 import socket
 import subprocess
 import sys
@@ -22,6 +23,7 @@ UNWATCHED_VARIABLE = "WINNOW_UNWATCHED"
 WATCHED_VARIABLE = "WINNOW_WATCHED"  # is for processes/native/ignored_signals.c
 # If this names a folder, a tracer leaves a core there of each process whose stack it reads.
 CORES_VARIABLE = "WINNOW_CORES"
+_RLIMIT_LOCKS = 10
 UNREAD = CallStack(doubt="Winnow could not read its stack")
 
 
@@ -41,6 +43,7 @@ class Deaths:
         self.excused: list[Death] = []  # see processes/feature_tests.py
         self.dying: list[int] = []  # the processes that nobody has waited for yet
         self.failures: list[int] = []  # the statuses of the latest exits with no fault
+        self.of_a_server = 0  # the status with which one is exiting; see `mark_as_server`
 
     def feed(self, line: bytes) -> None:
         match line.split(b" ", 2):
@@ -49,6 +52,8 @@ class Deaths:
                 self.dying.append(int(pid))
             case [b"failing", _, status]:
                 self.failures.append(int(status))
+            case [b"server", status]:
+                self.of_a_server = self.of_a_server or int(status)
             case [b"birth", pid, found]:
                 with suppress(msgspec.DecodeError):
                     self._births[int(pid)] = msgspec.json.decode(found, type=tuple[int, int, int])
@@ -68,6 +73,13 @@ class Deaths:
     @property
     def counted(self) -> list[Death]:
         return [each for each in self.all if each not in self.excused]
+
+
+def mark_as_server(pid: int, is_one: bool = True) -> None:
+    """Has the tracer report a failing exit of this process, and hold it there to be killed."""
+    with suppress(OSError, ValueError):
+        _, highest = resource.prlimit(pid, _RLIMIT_LOCKS)
+        resource.prlimit(pid, _RLIMIT_LOCKS, (pid if is_one else highest, highest))
 
 
 def tracers_env() -> dict[str, str]:

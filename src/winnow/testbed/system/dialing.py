@@ -22,7 +22,7 @@ class Dial:
         self, stack: Stack, hosts: Sequence[str], port: int, source: Address | None = None
     ) -> None:
         """The `hosts` are tried in turn. The call comes from `source`, as far as that is free."""
-        self._stack, self._source = stack, source
+        self.stack, self._source = stack, source
         self._addresses = cycle([(host, port) for host in hosts])
         self._address = next(self._addresses)
         self._socket: socket.socket | None = None
@@ -55,7 +55,7 @@ class Dial:
         return None
 
     def _make_socket(self) -> socket.socket:
-        caller = self._stack.make_caller()
+        caller = self.stack.make_caller()
         if self._source:
             caller.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             bind_like(caller, self._source)

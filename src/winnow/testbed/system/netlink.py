@@ -33,8 +33,9 @@ _ETHTOOL, _SET_CHECKSUM_OFFLOAD = 0x8946, 0x17
 _KEEPALIVE, _REPEATS = 2, (1, 4)  # among the timers of a socket
 _LOCAL_TABLE, _STATIC, _SCOPE_LINK, _SCOPE_HOST, _UNICAST, _LOCAL = 255, 4, 253, 254, 1, 2
 _ANY_STATE, _ANY_COOKIE = 0xFFFFFFFF, b"\xff" * 8
+_ESTABLISHED, _LISTEN = 1, 10
 # The state of a socket that waits for callers: TCP_LISTEN, and for UDP, TCP_CLOSE.
-_WAITING_STATES = {socket.IPPROTO_TCP: 1 << 10, socket.IPPROTO_UDP: 1 << 7}
+_WAITING_STATES = {socket.IPPROTO_TCP: 1 << _LISTEN, socket.IPPROTO_UDP: 1 << 7}
 
 
 class SocketDetails(NamedTuple):
@@ -42,6 +43,12 @@ class SocketDetails(NamedTuple):
     inode: int
     keepalive_in_s: float = inf  # until it next probes its peer, if it has SO_KEEPALIVE
     is_repeating: bool = False  # it waits for a timer, to send something again
+
+
+class TcpSocket(NamedTuple):
+    port: int  # its own
+    is_listener: bool
+    inode: int
 
 
 class FarEnd(NamedTuple):
@@ -180,9 +187,20 @@ def waiting_ports(kernel: socket.socket, protocol: int, *families: int) -> set[i
 def bound_ports(
     kernel: socket.socket, protocol: int, states: int = _ANY_STATE, *families: int
 ) -> set[int]:
-    ports = set()
+    return {int.from_bytes(each[4:6]) for each in _sockets(kernel, protocol, states, *families)}
+
+
+def tcp_sockets(kernel: socket.socket) -> list[TcpSocket]:
+    """All that listen or are connected."""
+    return [
+        TcpSocket(int.from_bytes(it[4:6]), it[1] == _LISTEN, struct.unpack_from("=I", it, 68)[0])
+        for it in _sockets(kernel, socket.IPPROTO_TCP, 1 << _LISTEN | 1 << _ESTABLISHED)
+    ]
+
+
+def _sockets(kernel: socket.socket, protocol: int, states: int, *families: int) -> list[bytes]:
+    found = []
     for family in families or (socket.AF_INET, socket.AF_INET6):
         query = struct.pack("=BB2xI48x", family, protocol, states)
-        answers = ask(kernel, _SOCKETS_BY_FAMILY, DUMP, query)
-        ports |= {int.from_bytes(each[4:6]) for each in answers}
-    return ports
+        found += ask(kernel, _SOCKETS_BY_FAMILY, DUMP, query)
+    return found

@@ -63,6 +63,11 @@ class Stack:
         except OSError:
             return set()
 
+    def tcp_sockets(self) -> list[netlink.TcpSocket]:
+        with suppress(OSError):
+            return self._ask(netlink.tcp_sockets)
+        return []
+
     def has_udp_port(self, port: int) -> bool:
         with suppress(OSError):
             return port in self._ask(lambda kernel: netlink.bound_ports(kernel, socket.IPPROTO_UDP))

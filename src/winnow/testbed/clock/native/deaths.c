@@ -4,6 +4,9 @@
  * such as a JVM, take faults as a part of their work. So the registers of each caught fault are kept,
  * and count only if the process dies in that fault's handler, or of the same signal.
  *
+ * A process that Winnow has marked as a server (see processes/servers.py) is left stopped at a failing
+ * exit. Its supervisor then never learns of that, so the log ends with the server's own last words.
+ *
  * system/unwinder.py does the reading, and system/deaths.py reads what the two write to Winnow.
  */
 #include "deaths.h"
@@ -13,6 +16,7 @@
 #include <stdlib.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #define MOST_KEPT 64
@@ -75,9 +79,25 @@ static bool look_at(pid_t thread, int signal, struct fault *fault)
     return !ptrace(PTRACE_GETREGS, thread, 0, &fault->place);
 }
 
+/* The mark is a limit that Linux has long ignored. A child inherits it, but has another id. */
+static bool is_a_server(pid_t process)
+{
+    struct rlimit mark;
+    return !prlimit(process, RLIMIT_LOCKS, NULL, &mark) && mark.rlim_cur == (rlim_t)process;
+}
+
+static void let_end(pid_t process)
+{
+    struct rlimit mark;
+    if (is_a_server(process) && !prlimit(process, RLIMIT_LOCKS, NULL, &mark))
+        prlimit(process, RLIMIT_LOCKS, &(struct rlimit){mark.rlim_max, mark.rlim_max}, NULL);
+}
+
 bool dies_of_signal(pid_t thread, int signal)
 {
     siginfo_t about;
+    if (signal == SIGTERM || signal == SIGINT || signal == SIGQUIT)
+        let_end(proc_number(thread, "status", "Tgid: %ld"));
     if (!is_a_fault(signal) || ptrace(PTRACE_GETSIGINFO, thread, 0, &about) ||
         !look_at(thread, signal, &fatal))
         return false;
@@ -135,11 +155,14 @@ bool begin_report(int lifeline)
 {
     char path[64], news[64];
     bool has_no_fault = !fatal.signal && caught_by(stopped)->thread != stopped;
+    bool has_failed = status > 0 && is_a_server(fatal.process);
     const char *word = has_no_fault ? "failing" : "dying";
     int size = snprintf(news, sizeof news, "\n%s %d %d\n", word, fatal.process, status);
-    send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (has_failed)
+        size += snprintf(news + size, sizeof news - size, "server %d\n", status);
+    bool is_told = send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT) == size;
     if (has_no_fault)
-        return false;
+        return has_failed && is_told; /* Winnow kills it */
     struct report *report = reports;
     while (report < reports + MOST_REPORTS && report->unwinder)
         report++;

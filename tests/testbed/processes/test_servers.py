@@ -1,0 +1,116 @@
+"""The process that serves a command's port is the controller, whoever its parent is."""
+
+import json
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.minimize.toy import cuts, failure, make_target, winnow
+from winnow.replay.driver import Replayer
+from winnow.trace.file import read_trace
+
+SUPERVISED = """
+def supervise():
+    while os.fork():
+        os.wait()
+        print("the controller has ended, and is started again", flush=True)
+"""
+INHERITS_ITS_PORT = """
+made = socket.create_server(("127.0.0.1", int(sys.argv[1])), backlog=128)
+socket.create_server = lambda *_, **__: made
+"""
+FAILS = "def react(switch): sys.exit('no route')\n"
+CRASHES = {
+    "a loop restarts it": f"supervise()\n{FAILS}",
+    "its launcher keeps the port open": f"{INHERITS_ITS_PORT}supervise()\n{FAILS}",
+    "it closes its port first": (
+        "supervise()\ndef react(switch): listener.close(); sys.exit('no route')"
+    ),
+    "a helper has inherited its port": (
+        f"supervise()\n{FAILS}"
+        "def on_connect(_):\n    if not names and not os.fork(): time.sleep(1e6)"
+    ),
+}
+CORRECT = {
+    "a helper fails": "supervise()\ndef react(switch): os.system('exit 1')",
+    "a fork with all its sockets fails": (
+        "supervise()\ndef react(switch): os.wait() if os.fork() else os._exit(1)"
+    ),
+    "a long-lived fork fails": (
+        "supervise()\nr, w = os.pipe()\nreact = lambda _: os.write(w, b'.')\n"
+        "def on_connect(_):\n    if not os.fork(): os.read(r, 1); os._exit(1)"
+    ),
+    "it is recycled": f"{INHERITS_ITS_PORT}supervise()\ndef react(switch): sys.exit(0)",
+    "it is told to end": (
+        "supervise()\nimport signal\nsignal.signal(15, lambda *_: os._exit(143))\n"
+        "def react(switch): os.kill(os.getpid(), 15)"
+    ),
+    "a worker for each connection fails": (
+        "def on_connect(connection):\n"
+        "    global selector\n"
+        "    if os.fork():\n"
+        "        connection.close()\n"
+        "        selector.register = lambda *_: None\n"
+        "    else:\n"
+        "        selector = selectors.DefaultSelector()\n"
+        "def react(switch): os._exit(1)"
+    ),
+}
+CLOCKS = pytest.mark.parametrize("clock", [(), ("--real-time",)], ids=["skipping", "real"])
+
+
+@CLOCKS
+@pytest.mark.parametrize("code", CRASHES.values(), ids=CRASHES)
+def test_the_failing_exit_of_a_supervised_controller_is_a_crash(
+    tmp_path: Path, code: str, clock: tuple[str, ...]
+) -> None:
+    target, trace = make_target(tmp_path / "target", SUPERVISED + code), tmp_path / "trace"
+    words = "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace, *clock
+    assert winnow("record", target, *words)[0] == 1
+    summary = read_trace(trace).summary
+    assert summary.violation and summary.violation.witnesses[0].kind == "status 1"
+    assert summary.log_tails[0].endswith("no route")  # and not with its supervisor's remark
+    assert winnow("replay", trace, *clock)[1]["reproduced"]
+
+
+@CLOCKS
+@pytest.mark.parametrize("code", CORRECT.values(), ids=CORRECT)
+def test_the_exit_of_a_helper_or_a_recycled_worker_is_none(
+    tmp_path: Path, code: str, clock: tuple[str, ...]
+) -> None:
+    target = make_target(tmp_path / "target", SUPERVISED + code)
+    status, _, errors = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), *clock)
+    assert status == 0, errors
+
+
+def test_a_server_that_fails_after_a_restart_or_a_recycling_has_crashed(tmp_path: Path) -> None:
+    code = "supervise()\ndef react(switch): sys.exit(switch > 2 and 'no route')"
+    target = make_target(tmp_path / "target", SUPERVISED + code)
+    restart = [{"do": f"controller-{each}", "replica": 0} for each in ("crash", "start")]
+    scenario = cuts(tmp_path, 2)
+    scenario.write_text("\n".join([*map(json.dumps, restart), scenario.read_text()]))
+    status, answer, _ = winnow("record", target, "-t", "ring:8", "-s", scenario)
+    assert status == 1 and answer["violation"]["after_input"] == 3
+
+
+def test_a_trace_from_before_this_rule_replays_as_it_did(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "target", f"{SUPERVISED}supervise()\n{FAILS}")
+    trace = read_trace(failure(tmp_path, target, 1, "ring:4"))
+    stored = replace(trace, header=replace(trace.header, sees_servers_fail=False))
+    assert Replayer(stored).attempt().violation is None
+
+
+@CLOCKS
+@pytest.mark.parametrize("start", ["", "supervise()"], ids=["alone", "supervised"])
+@pytest.mark.parametrize("delay_s", [0, 0.002, 0.05])
+def test_an_exit_just_after_the_first_connection_never_passes(
+    tmp_path: Path, start: str, delay_s: float, clock: tuple[str, ...]
+) -> None:
+    """By its timing it is a crash, a failed start, or a controller that never stays connected."""
+    code = f"{start}\ndef on_connect(_): time.sleep({delay_s}); sys.exit('no route')"
+    target = make_target(tmp_path / "target", SUPERVISED + code)
+    with (target / "target.toml").open("a") as settings:
+        settings.write("startup = 2\n")
+    status, answer, errors = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), *clock)
+    assert status, f"{answer} {errors}"
