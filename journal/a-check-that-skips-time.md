@@ -53,4 +53,3 @@ That was one run, of an uncertified trace of three inputs, on four cores that ot
 - A race takes 57 or 293 delays, each with a cold start. That is now most of a check.
 - The seven replays in real time each hold a core while they sleep, and take as long as the trace.
 - The original is replayed only in skipped time, if it was recorded so. The verdict says that.
-- `--max-seconds` does not cover the replays of a farm's other failures of the bug, nor a commit's build.

@@ -57,7 +57,19 @@ Each pair adds up to 200, since the two differ only in their words. A limit of 1
 
 ## A supervised exit
 
-A child's plain exit could count if the same command is then run in its place, as for [a fault at the start](#feature-tests). That was not built. A loop that polls with a failing helper looks the same. So does a controller that exits on purpose when it loses its lease, and has a supervisor for just that reason, and 984b4db8 passes both.
+A controller that exited with a status, and was restarted by its wrapper, passed. Helpers fail all the time, so something must say which child is the controller.
+
+| The child counts if | Why it lost or won |
+|---|---|
+| the same command is then run in its place | A loop that polls with a failing helper looks the same. Not built |
+| it holds the port at its exit | Python closes its sockets on its way out, and a forked helper holds them all. Not built |
+| a port closes when it ends | A standby that stops listening while a helper fails looks the same. Not built |
+| **it was the oldest holder of a named port, or of all the switches' connections, when the run last came to rest** | It passes helpers, forks and a worker for each connection, and catches a controller behind a launcher that keeps its port open |
+
+The tracer leaves such a child stopped at its exit. Otherwise the wrapper's "restarting" would race with Winnow's kill, and the crash would have other last words each time. It knows the child by a mark in `RLIMIT_LOCKS`, which Linux ignores, since Winnow has no channel to a watcher.
+An exit with 0 or after SIGTERM is a recycling. A controller that exits with 1 on purpose when it loses its lease is now blamed under a supervisor, as it always was without one.
+
+Still unseen: an exit with 0; a daemon with no named port, such as `ospfd` under `watchfrr`; and an exit before Winnow has looked, as in the first start, where a wrapper may rightly try again. A controller that exits at every first connection gives a crash, a failed start or no verdict by its timing. It passed in none of 12 cases, with and without a supervisor (`tests/testbed/processes/test_servers.py`).
 
 ## The check of a fix
 

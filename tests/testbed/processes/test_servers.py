@@ -112,5 +112,7 @@ def test_an_exit_just_after_the_first_connection_never_passes(
     target = make_target(tmp_path / "target", SUPERVISED + code)
     with (target / "target.toml").open("a") as settings:
         settings.write("startup = 2\n")
-    status, answer, errors = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), *clock)
+    status, answer, errors = winnow(
+        "record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), *clock
+    )
     assert status, f"{answer} {errors}"
