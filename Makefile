@@ -59,7 +59,7 @@ site: dev
 	cp -r --parents *.md LICENSE bench/README.md bench/corpus/README.md chaos/*.md docs journal targets deploy build/pages
 	$(BIN)/mkdocs build --strict
 
-# The main job from start to finish, on a farm on this machine, in under three minutes.
+# The main job from start to finish, on a farm on this machine, in about a minute.
 demo: install
 	$(BIN)/winnow demo --output out/demo
 

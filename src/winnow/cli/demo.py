@@ -22,7 +22,7 @@ MOST_WORKERS = 24
 WORKERS_FOR_EACH_RUN = 6
 # After the first of these times, the demo stops as soon as it has one result. After the second, it
 # gives up.
-PATIENCE_S = (120.0, 600.0)
+PATIENCE_S = (60.0, 600.0)
 
 app = typer.Typer()
 
@@ -35,7 +35,7 @@ def demo(
 ) -> None:
     """Start a farm here, fuzz a sample controller, minimize what fails, and stop again.
 
-    It takes a minute or two, and ends with the list of bugs and a page for each.
+    It takes about a minute, and ends with the list of bugs and a page for each.
     """
     from winnow.cli.options import interrupted_by_sigterm
 
@@ -121,10 +121,18 @@ def _work(shell: _Shell, runs: int) -> None:
             f"{counted(len(jobs) - len(failures), 'run')}, {counted(len(failures), 'failure')}, "
             f"{done} minimized"
         )
+        progress += "".join(
+            f"; {job.original_inputs} inputs cut to {job.lead.lead_inputs} so far"
+            for job in failures
+            if job.is_open and job.lead and job.lead.lead_inputs != job.original_inputs
+        )
         if jobs and progress != said:
             shell.step(said := progress)
         is_idle = not any(job.is_open for job in jobs)
         if done and (is_idle or shell.seconds > PATIENCE_S[0]):
+            for job in jobs:
+                if job.is_open:  # it would keep the cores busy while the results are fetched
+                    client.cancel(job.job)
             return
         if is_idle:
             options = ("--topology", TOPOLOGY, "--events", EVENTS, "--count", runs)

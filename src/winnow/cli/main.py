@@ -169,7 +169,10 @@ def _winnow(
         typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version."),
     ] = False,
 ) -> None:
-    """Fuzz an OpenFlow controller, and shrink each failing run to the few events that matter.
+    """Fuzz network control software, and shrink each failing run to the few events that matter.
+
+    It runs OpenFlow controllers with their replicas and stores, routing daemons such as FRR and
+    BIRD, and clusters that bring their own switches, such as OVN.
 
     Exit status: 0 done, 1 a violation was seen, 2 bad input, 3 refused or unreachable,
     4 no result could be certified, 70 an internal error.
