@@ -120,6 +120,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Large builds](large-builds.md)
 - [Less code in the switch, the users' files and the testbed](less-code-in-the-core.md)
 - [Plain words](plain-words.md)
+- [Half a manual](half-a-manual.md)
 - [Tickets and pull requests](tickets-and-pull-requests.md)
 - [The farm stores facts, and does not guess history](facts-and-not-history.md)
 
@@ -227,6 +228,21 @@ Their code is in commit 4488833.
 - [The stores under load, and under faults](storage-under-load.md)
 - [The stores on separate machines](storage-on-separate-machines.md)
 - [What the check found on the first storage](checking-the-first-storage.md)
+
+## A line of work that was never released
+
+These entries were written after `8c64a323`, on a branch of which only some fixes were merged. They describe that branch, and not today's code, and the history lacks the commits that they name. What is left of its code is in `bench/alternatives/unreleased.patch`.
+
+- [An independent check of TLS, buckets and a coordinator's processes](unreleased/a-check-of-tls-buckets-and-processes.md)
+- [A night of two hours on separate machines](unreleased/a-night-of-two-hours.md)
+- [A record for each kind of job](unreleased/a-record-for-each-kind-of-job.md)
+- [A shorter manual](unreleased/a-shorter-manual.md)
+- [Additions to other entries](unreleased/additions.md)
+- [Exact results in fewer turns](unreleased/exact-results-in-fewer-turns.md)
+- [Keeping the list of promises](unreleased/keeping-the-list-of-promises.md)
+- [An overload costs only time](unreleased/overload-costs-only-time.md)
+- [The check of a fix replays every duplicate](unreleased/replaying-every-duplicate.md)
+- [Three wrong answers that only the timekeeper could see](unreleased/what-only-the-timekeeper-sees.md)
 
 ## Bugs
 

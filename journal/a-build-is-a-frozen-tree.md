@@ -77,7 +77,7 @@ The code is in commit `53758c77`.
 
 The overlays make one such difference too, which we found by looking for more of the kind. `rename` fails with `EXDEV` across an overlay's edge, and for a folder of its lower layer, since an unprivileged overlay has no `redirect_dir`.
 They stay: the manual had always said to treat `{bundle}` as read-only, and without them one run's writes can change the next run's verdict.
-It was cured later.
+It was [cured later](unreleased/what-only-the-timekeeper-sees.md#rename-in-a-build), on a branch that was never released.
 
 ## Noting what a run reads
 

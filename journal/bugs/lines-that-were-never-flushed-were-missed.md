@@ -32,6 +32,6 @@ It also reaches `PROGRAM > log` and `PROGRAM | tee`, which no terminal did. Each
 
 Variables for each runtime (`PERLIO`, `RUBYOPT`) were rejected, since C has none and `python -I` ignores its own. To read the buffer out of a process's memory works for glibc, but Python keeps its pending lines as a list of objects.
 
-**What was left.** A statically linked C program, which the terminal did reach, and one whose script clears `LD_PRELOAD`. The timekeeper now sees to both. A buffer that the program keeps whatever it writes to cannot be seen from outside.
+**What was left.** A statically linked C program, which the terminal did reach, and one whose script clears `LD_PRELOAD`. [The timekeeper now sees to both](../unreleased/what-only-the-timekeeper-sees.md). A buffer that the program keeps whatever it writes to cannot be seen from outside.
 
 **Tests.** `tests/testbed/processes/test_line_buffers.py`, and `test_a_forbidden_line_that_is_never_flushed_is_a_violation` with those after it.
