@@ -115,17 +115,28 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
 
 
 def night_request(
-    label: str, runs: int | None, rng: random.Random, chance: int | None = None
+    label: str,
+    runs: int | None,
+    rng: random.Random,
+    chance: int | None = None,
+    *,
+    with_checks: bool = False,
 ) -> bytes:
-    """Asks for a night. Every other night finds one bug again and again, to make duplicates."""
+    """Asks for a night. Every other night finds one bug again and again, to make duplicates.
+
+    With checks, its coordinator's child must account for every bug of the farm before it can end.
+    Its target is then a project of its own, or that would take seven replays for each.
+    """
     topology = load_topology(_CAMPAIGN_TOPOLOGY)
     chance = rng.choice((0, 1)) if chance is None else chance
+    target = tripwire(label, [rng.choice(topology.links)], chance)
     request = {
-        "target": tripwire(label, [rng.choice(topology.links)], chance),
+        "target": replace(target, project=label) if with_checks else target,
         "topologies": {_CAMPAIGN_TOPOLOGY: topology},
         "seconds": _LONGEST_NIGHT_S,
         "seed": rng.randrange(2**32),
         "events": _RUN_EVENTS,
         "count": runs,
+        "with_checks": with_checks,
     }
     return msgspec.json.encode(request)

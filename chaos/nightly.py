@@ -33,7 +33,7 @@ class Nightly:
         for key in self._rhythm.keys(client):
             runs = client.rng.choice((None, client.rng.randint(2, 6)))
             label = key if runs else f"{ENDLESS}-{key}"
-            request = material.night_request(label, runs, client.rng)
+            request = material.night_request(label, runs, client.rng, with_checks=True)
             cancel_at_s = None if runs else time.time() + client.rng.uniform(10, 40)
             self._see_through(client, partial(client.start_night, request, key, label), cancel_at_s)
             self._rhythm.is_over.wait(client.rng.uniform(0, 20))

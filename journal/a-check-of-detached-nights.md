@@ -31,4 +31,19 @@ The check did not see a night call a true fix fixed, since three cores could not
 ## A review of the ported tests
 
 A later review compared the tests of nights with what they had been. One had come to judge a fresh night instead of the repeated one. In its old form it failed: after `winnow split`, a repeated night still blamed the bug that the failing part had left. A repeat now replays such a bug again, and the test has its old form.
-Two stay narrower. `test_hidden_bugs` no longer checks that exactly its bug is chosen under a new name, and no test has the command leave a failed or cancelled night as it was judged.
+Two stayed narrower. `test_hidden_bugs` no longer checked that exactly its bug is chosen under a new name, and no test had the command leave a failed or cancelled night as it was judged.
+
+## What was changed for it
+
+| Fault | Cause | Change |
+|---|---|---|
+| A paused child | nothing watched it | it echoes a byte twice a second, and is replaced after 16 silent looks. Its CPU time was no good as a sign, since a healthy child mostly waits too |
+| 30% of the runs lost | a coordinator wrote its clean runs down only every 60 s, and the runs that it cut off counted against the build | a short night writes them down every 3% of its length. A run that only a coordinator cut off, and that was made again, is outside the 15% |
+| Ending 106 s late | only the night's home made lost runs again, while the other leases began fresh shifts | every lease takes a part of them. In a simulated night of 200 s with a coordinator killed every 15 s, that alone took the delay from 89 s to 8 s |
+| Ending 72 s late on 600 workers | it waited for traces of destroyed machines, and for lost runs that could not change a verdict of "failed" | it waits for neither. Which of the two held that night was not logged |
+| Replays of known bugs cut short by a loss | their deadline was fixed | a lost coordinator or child adds two minutes to it |
+
+The shorter window uncovered two faults that the long one had hidden. A worker fuzzes on for 10 s after its coordinator's death, and the runs that a lease named left no room for that. And a coordinator that woke from a pause had its planned runs made up for, though it had never begun them.
+
+A trace that dies with its worker still forbids a pass, even if its run is clean the second time: a seed does not fix the controller's timing, and a violation was seen.
+Both tests that the port had narrowed are as strict as before.

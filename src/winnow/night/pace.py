@@ -7,6 +7,7 @@ _RESERVE_SHARE, _LONGEST_RESERVE_S = 0.1, 900.0
 _SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.25, 20.0, 300.0
 # One coordinator adds up the counts of all shifts, and should not get more than this many a second.
 _SHIFTS_A_SECOND = 5
+_UNREPORTED_SHARE = 0.03
 _USUAL_FUZZING_SHARE, _LEAST_FUZZING_SHARE = 0.9, 0.5
 # The part of all the night's worker time that searches may have used, at its start and at its end.
 _FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.07, 0.15
@@ -21,6 +22,15 @@ def fuzzing_seconds(night_s: float) -> float:
     The rest is kept for minimizing those that it found last.
     """
     return night_s - min(_RESERVE_SHARE * night_s, _LONGEST_RESERVE_S)
+
+
+def unreported_s(night_s: float, longest_s: float) -> float:
+    """For how long a night's clean runs may go without being written down.
+
+    A coordinator that is lost takes those with it, and they are then made again. So that costs a
+    short night no larger a part of its time than a long one.
+    """
+    return min(_UNREPORTED_SHARE * night_s, longest_s)
 
 
 def shift_length_s(elapsed_s: float, workers: int) -> float:

@@ -1,6 +1,7 @@
 """One bug must not hide another in a real farm's list."""
 
 import math
+import time
 import uuid
 from pathlib import Path
 
@@ -9,7 +10,9 @@ import pytest
 from tests.cli.test_commands import as_json
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
 from winnow.farm.client import Client
-from winnow.farm.intake.shapes import DueChecks, DueReplay, ReplayedBug
+from winnow.farm.intake.shapes import DueChecks, ReplayedBug
+from winnow.farm.model.jobs import NIGHTS, Checks, Job, Night
+from winnow.farm.nights.due_checks import due_replays
 from winnow.farm.rechecks import known_bugs
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
@@ -107,13 +110,26 @@ def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_f
     assert client.status(other.job).original_inputs == 2
 
 
-def _replayed(client: Client, bug: str, build: Target, deadline_s: float) -> ReplayedBug:
-    """Makes a night's check of the bug in this process, where the test can alter it."""
-    due = DueChecks(client.store_build(build, "night"), [], [], 0, 0, is_repeated=False)
-    known = known_bugs.KnownBugs(client, build, uuid.uuid4().hex, due)
-    found = known.replay(DueReplay(client.bug(bug).bug, may_record=True), deadline_s).replayed
-    assert found is not None
-    return found
+def _replayed(client: Client, build: Target, deadline_s: float) -> list[ReplayedBug]:
+    """Makes the checks that a night would choose, in this process, where they can be altered."""
+    stored, now_unix_s = client.store_build(build, "night"), time.time()
+    bugs = client.bugs().bugs
+    checks = Checks(stored.blob, math.inf, was_fixed={it.bug: it.state == "fixed" for it in bugs})
+    night = Job(
+        job=uuid.uuid4().hex,
+        kind="night",
+        target=stored.target,
+        build=stored.build,
+        group=NIGHTS,
+        night=Night(
+            plans={}, seed=0, events=0, book="", checks=checks, fuzz_until_unix_s=0, until_unix_s=0
+        ),
+        submitted_by="the test",
+        submitted_unix_s=now_unix_s,
+    )
+    due = DueChecks(stored, due_replays(night, bugs, [night]), [], 0, now_unix_s, is_repeated=False)
+    known = known_bugs.KnownBugs(client, build, night.job, due)
+    return [*filter(None, (known.replay(each, deadline_s).replayed for each in due.replays))]
 
 
 @pytest.mark.usefixtures("farm")
@@ -127,9 +143,9 @@ def test_a_night_whose_time_ends_before_the_other_failures_are_replayed_records_
     assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
     monkeypatch.setattr(known_bugs, "check_build", lambda *_: FixReport("fixed", "it passed"))
     client = Client.from_environment()
-    hurried = _replayed(client, bug, new, -math.inf)
+    (hurried,) = _replayed(client, new, -math.inf)
     assert (hurried.finding, client.bug(bug).bug.fixed_build) == ("inconclusive", None)
-    later = _replayed(client, bug, new, math.inf)
+    (later,) = _replayed(client, new, math.inf)
     assert (later.finding, len(client.bugs().bugs)) == ("gone", 2)
 
 
@@ -158,6 +174,6 @@ def test_a_night_under_a_new_name_replays_the_other_failures_too_and_records_not
     client = Client.from_environment()
     for mode, finding in (("second-link", "still-there"), ("", "gone")):
         new = load_target(toy_target(tmp_path / finding, mode, name="toy-2"))
-        recheck = _replayed(client, bug, new, math.inf)
-        assert recheck.finding == finding, recheck.reason
+        (recheck,) = _replayed(client, new, math.inf)
+        assert (recheck.bug, recheck.finding) == (bug, finding), recheck.reason
     assert [(each.bug, each.check) for each in client.bugs().bugs] == [(bug, None)]

@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+import os
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE
 from typing import Any
@@ -101,10 +103,45 @@ def test_a_detached_night_replays_known_bugs_though_every_coordinator_is_killed_
     finally:
         _signal_workers(farm, signal.SIGCONT)
     asyncio.run(readiness.bring_up(farm, farm.plan(WORKERS)))
-    assert as_json("status", night, "--wait")["verdict"]["alarms"] == [bug]
+    assert as_json("status", night, "--wait", status=1)["verdict"]["alarms"] == [bug]
+    assert as_json("status", night)["verdict"]["name"] == "failed"
     (known,) = Client.from_environment().night(night).known
     assert (known.finding, known.bug.last_build) == ("still-there", build_of(load_target(tuesday)))
     assert [job.replaying.times for job in _jobs("replay") if job.replaying].count(1) == 1
+
+
+def _checkers_of(night: str) -> set[int]:
+    found = set()
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            if f"winnow.farm.rechecks\0{night}\0".encode() in path.read_bytes():
+                found.add(int(path.parent.name))
+    return found
+
+
+def test_a_night_replays_known_bugs_though_the_process_that_does_so_is_paused(
+    farm: LocalFarm, tmp_path: Path
+) -> None:
+    bug = _known_bug(toy_target(tmp_path / "monday", "crash"))
+    _signal_workers(farm, signal.SIGSTOP)
+    try:
+        night = _night(toy_target(tmp_path / "tuesday", "crash"), *NO_FUZZING, "--detach")["job"]
+        wait_until(lambda: _jobs("replay"), 120)
+        paused = _checkers_of(night)
+        for each in paused:
+            os.kill(each, signal.SIGSTOP)
+    finally:
+        _signal_workers(farm, signal.SIGCONT)
+    assert as_json("status", night, "--wait", status=1)["verdict"]["alarms"] == [bug]
+    assert paused and not paused & _checkers_of(night)
+
+
+def test_waiting_for_a_night_gives_its_exit_status(tmp_path: Path) -> None:
+    target = toy_target(tmp_path / "sound")
+    as_json("status", _night(target, *NO_FUZZING, "--detach")["job"], "--wait", status=0)
+    cancelled = _night(target, "--detach")["job"]
+    as_json("cancel", cancelled)
+    as_json("status", cancelled, "--wait", status=3)
 
 
 def test_a_night_replays_a_bug_that_was_listed_while_it_ran(

@@ -2,17 +2,24 @@
 
 import math
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
+from bench.farm.rig import wait_until
 from tests.farm.bugs.failures import failure
 from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
+from winnow.cli.farm import night as night_command
 from winnow.farm.bugs.records import BugEdit
 from winnow.farm.intake.shapes import CheckOutcome, ReplayedBug
 from winnow.farm.model import jobs
+from winnow.farm.nights.ending import MAKE_UP_S, with_time_to_make_up
 from winnow.farm.rechecks import known_bugs
+from winnow.fixes.replaying import FailingTrace
+from winnow.fixes.reports import FixReport
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
 
 # ruff: noqa: F811
 
@@ -90,6 +97,40 @@ def test_a_finding_that_comes_after_the_verdict_changes_nothing(project: Project
     ended = project.client.status(night)
     late = CheckOutcome(ReplayedBug(bug, "gone", "it passed", (bug,)))
     assert (project.client.note_outcome(night, late), _findings(project, night)) == (ended, [])
+
+
+@pytest.mark.parametrize("causes", [("a1",), ()], ids=["failed", "cancelled"])
+def test_neither_the_command_nor_the_farm_has_an_ended_night_judged_anew(
+    project: Project, causes: tuple[str, ...]
+) -> None:
+    first = project.fail(V1, "a1")
+    night = project.check(project.begin(build("v2", *causes), key="key"))
+    assert (project.end(night).name == "failed") == bool(causes)
+    ended = project.client.status(night)
+    project.client.edit(first, BugEdit(muted="known"))
+    project.fail(V1, "b1")
+    assert not project.client.due_checks(night).replays
+    assert night_command._follow(project.client, ended).verdict == ended.verdict
+    assert [*project.client.jobs(kind="night")] == [project.client.status(project.check(night))]
+    assert project.client.status(night) == ended
+
+
+def test_checks_that_are_under_way_get_the_time_that_a_loss_has_added(
+    project: Project, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    project.fail(V1, "a1")
+    night, added_s = project.begin(build("v2")), []
+
+    def check_build(traces: Iterator[FailingTrace], target: Target, site: Any, _: Any) -> FixReport:
+        deadline_s = site.deadline_s
+        project.save(with_time_to_make_up(project.client.status(night)))
+        wait_until(lambda: site.deadline_s > deadline_s, 30)
+        added_s.append(site.deadline_s - deadline_s)
+        return project.check_build(traces, target)
+
+    monkeypatch.setattr(known_bugs, "check_build", check_build)
+    assert _findings(project, project.check(night)) == ["gone"]
+    assert MAKE_UP_S - 30 < added_s[0] <= MAKE_UP_S
 
 
 def test_a_repeated_night_keeps_its_verdict_until_the_later_bugs_have_been_replayed(

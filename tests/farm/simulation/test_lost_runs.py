@@ -8,12 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import StandinPerformer
+from tests.farm.bugs.failures import failure
 from tests.farm.simulation.test_night import world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_one_machine import EVIL
 from tests.farm.simulation.world import World
 from winnow.farm.messages import Fuzz, Fuzzed, Outcome, Task
-from winnow.farm.model.jobs import JobVerdict
+from winnow.farm.model.jobs import Job, JobVerdict
+from winnow.farm.nights.complaints import remarks_on
 from winnow.farm.worker.node import Permit
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome
 
@@ -238,6 +240,54 @@ def test_a_run_whose_failing_trace_went_with_its_machine_is_known_and_made_again
         await world.start(coordinators=0, workers=2)
         assert "The farm lacks 1 failing trace." in (await _verdict_on(world, night)).complaints
         assert [runs.begun[SHORT.seed, number] for number in (0, 1)] == [1, 2]
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("loses_coordinator", [False, True])
+def test_a_failed_night_ends_on_time_and_says_that_a_trace_went_with_its_machine(
+    world: World, runs: Runs, loses_coordinator: bool
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night, began_s = await _start(world, replace(SHORT, seconds=400)), world.now_s
+        await asyncio.sleep(5)
+        runs.failing = SHORT.seed, 1
+        await asyncio.sleep(23)
+        world.workers[0].machine.is_dead = True
+        await world.ask(lambda it: it.catalog.create(_failure_of(world.job(night))))
+        await asyncio.sleep(began_s + 355 - world.now_s)
+        if loses_coordinator:
+            _lose_the_coordinator_and_its_workers(world)
+            await world.start(coordinators=1, workers=1)
+        report = await _ended(world, night)
+        assert report.verdict and report.verdict.name == "failed"
+        assert world.now_s - began_s < 403
+        assert any("1 failing trace whose workers" in each for each in remarks_on(report))
+
+    world.run(story())
+
+
+def _failure_of(night: Job) -> Job:
+    by = f"campaign {night.job}"
+    return replace(failure("found", "link A down"), part_of=night.job, submitted_by=by, version=0)
+
+
+def test_a_short_night_passes_soon_after_its_time_though_its_coordinators_keep_being_killed(
+    world: World, runs: Runs
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        night, began_s = await _start(world, SHORT), world.now_s
+        for _ in range(11):
+            await asyncio.sleep(15)
+            world.coordinators.pop(0).machine.is_dead = True
+            world.coordinators.append(world.new_coordinator())
+        report = await _ended(world, night)
+        assert report.outcomes.count("lost") > 0.15 * report.outcomes.total
+        assert report.verdict and report.verdict.name == "passed"
+        assert runs.begun.keys() == runs.ended.keys()
+        assert world.now_s - began_s < SHORT.seconds + 30
 
     world.run(story())
 

@@ -13,9 +13,10 @@ import typer
 
 from winnow.cli import options
 from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, PriorityOption, connect, patiently
-from winnow.cli.output import example, finish, note
+from winnow.cli.output import Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.model.jobs import OPEN_STATES, Job, State
+from winnow.trace.outcome import UNJUDGED
 from winnow.trace.saving import save
 from winnow.trace.words import counted
 
@@ -126,7 +127,10 @@ def status(
         bool, typer.Option("--history", help="Add the job's attempts, verdicts and reports.")
     ] = False,
 ) -> None:
-    """Show a job, or list the jobs."""
+    """Show a job, or list the jobs.
+
+    With --wait, a night gives the exit status that `winnow night` would. Any other job gives 0.
+    """
     client = connect()
     first_s, later_s = (FIRST_ANSWER_S, math.inf) if wait else (0.0, 0.0)
     if job_id is None:
@@ -148,7 +152,12 @@ def status(
             f"\n{row.number:>6}  {row.subsequence}  {row.inputs:>6} inputs  {row.outcome}"
             for row in log.attempts
         )
-    finish(text, result)
+    # A script that waits for a night must not take its end for a pass.
+    finish(text, result, _status_of_night(job) if wait and job.night else Status.DONE)
+
+
+def _status_of_night(job: Job) -> Status:
+    return Status(job.verdict.exit_status if job.verdict else UNJUDGED.night_exit_status)
 
 
 @app.command(epilog=example("winnow fetch 5c1e0a7b9d3f42e68a10 -o minimal.trace"))

@@ -113,8 +113,8 @@ def night(
     job = client.start_night(request, digest)
     if detach:
         text = (
-            f"{_where(job)}\nFollow it with `winnow status {job.job} --wait`, which exits with 0 "
-            "whatever the verdict.\nFor the night's exit status, repeat this command on this "
+            f"{_where(job)}\nFollow it with `winnow status {job.job} --wait`, which exits as "
+            "this command would.\nFor its bugs or a JUnit file, repeat this command on this "
             f"build, with `--key {shlex.quote(name)}` in place of --detach."
         )
         finish(text, {"job": job.job, "build": job.build, "seed": seed, "key": name})

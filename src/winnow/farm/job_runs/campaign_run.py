@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from winnow.farm.job_runs.audits import Unchecked
 from winnow.farm.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
-from winnow.farm.job_runs.run_account import RunAccount
+from winnow.farm.job_runs.run_account import RECORD_EVERY_S, RunAccount
 from winnow.farm.messages import (
     Audit,
     Audited,
@@ -48,7 +48,7 @@ from winnow.farm.model.pools import voice_of
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.scheduling.census import MACHINES_TO_CERTIFY, Census
 from winnow.farm.scheduling.health.job import STRIKES_TO_FAIL
-from winnow.night.pace import shift_length_s
+from winnow.night.pace import shift_length_s, unreported_s
 from winnow.trace.outcome import CLEAN, OutcomeTally, Reason, RunOutcome, verdict_of
 from winnow.trace.words import counted, describe_doubt
 
@@ -85,7 +85,9 @@ class CampaignRun(JobRun):
         self._farm_time = farm_time
         night = self._night()
         self._is_one_run = not (night and night.night and night.night.is_timed)
-        self._account = RunAccount(job)
+        night_s = night.night.until_unix_s - night.submitted_unix_s if night and night.night else 0
+        every_s = unreported_s(math.inf if self._is_one_run else night_s, RECORD_EVERY_S)
+        self._account = RunAccount(job, every_s)
         self._maker: Place | None = None
         self._blame = job.blame
         self._accusation = Fuzzed(0)  # the latest answer that has blamed the build

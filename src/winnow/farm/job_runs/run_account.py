@@ -15,7 +15,8 @@ class RunAccount:
     one. The time that judged runs cover is measured here, where no worker can overstate it.
     """
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, record_every_s: float = RECORD_EVERY_S) -> None:
+        self._record_every_s = record_every_s
         self.closed = OutcomeTally()  # the runs of the tasks that have ended
         self.closed.absorb(job.outcomes or OutcomeTally())
         self._closed_s = job.judged_s
@@ -38,7 +39,7 @@ class RunAccount:
         if runs.total > self._open.total:
             self._run_began_s = now_s
         reasons = runs.runs.keys() ^ self._recorded[0].runs.keys()
-        is_due = now_s - self._recorded_s >= RECORD_EVERY_S and runs != self._recorded[0]
+        is_due = now_s - self._recorded_s >= self._record_every_s and runs != self._recorded[0]
         self._open = runs
         if is_due or any(each.ending in ("violated", "unknown") for each in reasons):
             self._recorded, self._recorded_s = (runs, self._open_s), now_s

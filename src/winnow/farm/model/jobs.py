@@ -189,6 +189,8 @@ class LeaseAccount(Struct, frozen=True, omit_defaults=True):
     owed: tuple[LostRun, ...] = ()  # the lost runs that have yet to be made again
     taken_over: tuple[LostRun, ...] = ()  # those that another account owes, and this has made
     report: int = 0  # the number of the entry in the night's log that it is from
+    interrupted: int = 0  # of its lost runs: those that were cut off only by their coordinator
+    stranded: tuple[str, ...] = ()  # of its unsaved traces: those whose workers it has lost
 
 
 class Night(Struct, frozen=True, kw_only=True):

@@ -5,18 +5,22 @@ coordinator must not stall or die of that. So it runs in a child (rechecks/__mai
 this coordinator's API as `winnow fixed` would, with a token that only this coordinator knows.
 
 The child holds nothing that matters. Each of its requests has an idempotency key that is made from
-the night's id, so another one finds its replays, and two at once only repeat each other.
+the night's id, so another one finds its replays, and two at once only repeat each other. So
+a child that stops answering, as it does if it is paused, is simply killed and replaced.
 """
 
 import asyncio
 import logging
 import secrets
+import socket
 import subprocess
 import sys
+from collections import Counter
 from contextlib import suppress
 
 from winnow.farm.config import Token
 from winnow.farm.model.jobs import Job
+from winnow.farm.nights.ending import with_time_to_make_up
 from winnow.farm.nights.host import NightHost
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import StoreError
@@ -27,6 +31,9 @@ LOOK_EVERY_S = 0.5
 # A night's home may change for a moment on a loaded farm, and a new child takes seconds of CPU.
 STAY_FOR_S = 10.0
 PAUSE_AFTER_A_CRASH_S = 5.0
+# A child is replaced if it has not answered in so many looks. It cannot while it decodes a trace,
+# so each further child of the night gets twice as many.
+SILENT_LOOKS = 16
 
 
 class Checkers:
@@ -36,6 +43,7 @@ class Checkers:
         self._tokens = tokens
         self._unix_socket = unix_socket
         self._running: dict[str, asyncio.Task[None]] = {}  # by night
+        self._replaced: Counter[str] = Counter()  # likewise
 
     async def keep(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -69,32 +77,61 @@ class Checkers:
         secret = secrets.token_urlsafe(32)
         token = Token(name=f"night {night.job}", right="submit", secret=secret, team=night.team)
         command = [sys.executable, "-P", "-m", "winnow.farm.rechecks", night.job, self._unix_socket]
-        with self._tokens.lent(token):
-            # It ends by itself once its standard input closes, as when this coordinator dies.
+        # It ends by itself once this line closes, as when this coordinator dies.
+        line, its_end = socket.socketpair()
+        with self._tokens.lent(token), line, its_end:
             child = await asyncio.to_thread(
-                subprocess.Popen, command, bufsize=0, stdin=subprocess.PIPE
+                subprocess.Popen,
+                [*command, str(its_end.fileno())],
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                pass_fds=[its_end.fileno()],
             )
             assert child.stdin is not None
             try:
                 with suppress(BrokenPipeError):
                     child.stdin.write(f"{secret}\n".encode())
-                await self._wait_while_it_is_ours(night.job, child)
+                is_silent = await self._wait_while_it_is_ours(night.job, child, line)
                 status = child.poll()
             finally:
                 child.kill()
                 child.stdin.close()
                 await asyncio.to_thread(child.wait)
-        if status:
+        if is_silent or status:
+            await self._farm.catalog.update(night.job, with_time_to_make_up)
+        if is_silent:
+            logger.warning("the checks of night %s stood still, and begin again", night.job)
+            self._replaced[night.job] += 1
+        elif status:
             raise ChildProcessError(f"their process ended with {status}")
 
-    async def _wait_while_it_is_ours(self, night_id: str, child: subprocess.Popen[bytes]) -> None:
-        loop = asyncio.get_running_loop()
+    async def _wait_while_it_is_ours(
+        self, night_id: str, child: subprocess.Popen[bytes], line: socket.socket
+    ) -> bool:
+        """Returns True if the child has fallen silent.
+
+        That is counted in looks and not in seconds, since this process may have been paused too.
+        """
+        loop, silent_looks = asyncio.get_running_loop(), 0
         ours_s = loop.time()
         while child.poll() is None and night_id in self._farm.nights.checking:
             ours_s = loop.time() if self._farm.looks_after(night_id) else ours_s
             if loop.time() - ours_s > STAY_FOR_S:
-                return
+                return False
+            silent_looks = 0 if _has_answered(line) else silent_looks + 1
+            if silent_looks > SILENT_LOOKS * 2 ** self._replaced[night_id]:
+                return True
             await asyncio.sleep(LOOK_EVERY_S)
+        return False
+
+
+def _has_answered(line: socket.socket) -> bool:
+    """Asks the child for a sign of life, and says whether it has given one since the last look."""
+    try:
+        line.send(b".", socket.MSG_DONTWAIT)
+        return bool(line.recv(4096, socket.MSG_DONTWAIT))
+    except BlockingIOError:
+        return False
 
 
 def _patience_s(night: Job, now_unix_s: float) -> float:

@@ -3,7 +3,8 @@
 A lack of bugs is good news only if the work that was asked for was done, and could have failed. One
 run that ended unknown is a gap, since it may be the only sign of a bug. So is one that was lost
 with its worker or its coordinator, until it has been made again. A large farm always loses some
-runs, so beyond that they matter only if they are many.
+runs, so beyond that they matter only if they are many: the build may be what kills the workers. It
+cannot be what has killed a coordinator, so those runs do not count once they have been made again.
 """
 
 from collections.abc import Collection, Iterator
@@ -11,7 +12,7 @@ from collections.abc import Collection, Iterator
 from winnow.farm.intake.shapes import NightReport
 from winnow.farm.messages import complaint_in
 from winnow.farm.model.jobs import Night
-from winnow.farm.records.night_accounts import account_of_leases
+from winnow.farm.records.night_accounts import account_of_leases, stranded_traces_of
 from winnow.night.coverage import TopologyShare
 from winnow.trace.outcome import Reason
 from winnow.trace.words import counted
@@ -24,8 +25,11 @@ ALLOWED_LOST_SHARE = 0.15
 
 def allowed_lost_share(report: NightReport) -> float:
     """A night with a count of runs makes each lost one again, so it may lose any number."""
-    night = report.job.night
-    return 1.0 if night and night.most_campaigns else ALLOWED_LOST_SHARE
+    night, total = report.job.night, report.outcomes.total
+    if night and night.most_campaigns:
+        return 1.0
+    interrupted = account_of_leases(night).interrupted
+    return ALLOWED_LOST_SHARE + (1 - ALLOWED_LOST_SHARE) * interrupted / max(total, 1)
 
 
 def findings_of(report: NightReport) -> list[str]:
@@ -81,6 +85,11 @@ def remarks_on(report: NightReport) -> list[str]:
             f"The night lost {counted(lost, 'coordinator')}. More workers than it counts may have "
             "been cut off by that, each with at most one failing trace that it had yet to hand in."
         )
+    if stranded := len(stranded_traces_of(report.job.night)) if report.job.night else 0:
+        lines.append(
+            f"The farm heard of {counted(stranded, 'failing trace')} whose workers it then lost. "
+            "The night did not wait for those. It makes such runs again from their seeds."
+        )
     if report.lost_reports:
         lines.append(
             f"{counted(report.lost_reports, 'time')}, a worker's fuzzing was cut off before it had "
@@ -104,7 +113,7 @@ def _about_the_amount(report: NightReport, night: Night) -> Iterator[str]:
             f"{report.judged_s:,.0f} of the {report.spent_s:,.0f} s that they spent on fuzzing."
         )
     lost, total = report.outcomes.count("lost"), report.outcomes.total
-    if lost > ALLOWED_LOST_SHARE * total:
+    if lost > allowed_lost_share(report) * total:
         reasons = ((it, n) for it, n in report.outcomes.runs.items() if it.ending == "lost")
         why = ", ".join(f"{times:,} {reason}" for reason, times in reasons)
         yield f"{lost:,} of its {total:,} runs were lost ({why}), which is too many."

@@ -52,6 +52,7 @@ from winnow.farm.nights.baseline import baseline_for, ids_of
 from winnow.farm.nights.books import Draft, book_of, name_of_book
 from winnow.farm.nights.checks import CheckAccounts
 from winnow.farm.nights.due_checks import as_of_the_request, terms_of
+from winnow.farm.nights.ending import LAST_CALL_S, last_moment_of, with_time_to_make_up
 from winnow.farm.nights.report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.encodings import holds_the_same
@@ -60,6 +61,7 @@ from winnow.farm.records.night_accounts import (
     COORDINATOR_LOST,
     account_of_leases,
     cut_off,
+    stranded_traces_of,
     without_the_word_of,
 )
 from winnow.farm.records.night_log import ENTRIES_IN_A_VOLUME, NightLog, Worked
@@ -79,11 +81,6 @@ MAX_NAME_LENGTH = 200
 START_AT_ONCE = 64
 # A night's totals are saved each time that this share of a shift's length has passed.
 SAVE_AFTER_SHARE = 0.15
-# After the night's end, a shift that is under way gets this long to hand in what it has.
-LAST_CALL_S = 15.0
-# So much more, while there are workers and they have yet to make a lost run again, or to sort a
-# failure that may be of a muted bug.
-MAKE_UP_S = 120.0
 # A night that lacks failing traces goes on waiting until none has come for this long.
 ARRIVALS_STOP_S = 45.0
 # A night's home puts it away once it has ended. Each other coordinator makes sure of that this much
@@ -480,8 +477,7 @@ class Nights:
         unsettled = len(self._open_in(night_id, "minimize"))
         owes_runs = bool(account_of_leases(night).owed) and not night.is_futile
         owes_sorting = now_unix_s > night.until_unix_s and self._may_be_sorting_muted(job)
-        extra_s = MAKE_UP_S if (owes_runs or owes_sorting) and workers else 0
-        is_overdue = now_unix_s > night.until_unix_s + LAST_CALL_S + extra_s
+        is_overdue = await self._is_overdue(job, draft.book, bool(owes_runs or owes_sorting))
         is_overdue &= not self._are_failures_arriving(job, draft, now_unix_s)
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         try:
@@ -517,6 +513,21 @@ class Nights:
             await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
             raise
         await self._keep_workers_busy(job, draft, campaigns, now_unix_s)
+
+    async def _is_overdue(self, job: Job, book: Book, owes_work: bool) -> bool:
+        night, now_unix_s = job.night, self._storage.ledger.unix_s()
+        assert night is not None
+        if now_unix_s <= night.until_unix_s:
+            return False
+        has_failed = False
+        if job.checks and self.checks.due_replays(job):  # these also say which bugs are fixed
+            owes_work |= job.checks.until_unix_s > night.until_unix_s
+        else:
+            ended = replace(job, state="done", ended_unix_s=now_unix_s)
+            verdict = (await self._with_verdict(ended, book)).verdict
+            has_failed = bool(verdict and verdict.alarms and not self._may_be_sorting_muted(job))
+        owes_work &= book.workers > 0
+        return now_unix_s > last_moment_of(night, owes_work=owes_work, has_failed=has_failed)
 
     async def _tend_ended(self, job: Job, now_unix_s: float) -> None:
         await self._cancel(self._open_in(job.job, "campaign"), OPEN_STATES, now_unix_s)
@@ -573,6 +584,8 @@ class Nights:
             changed = latest.with_night(
                 leases=leases, reports_read=read, packed=packed, unsaved=unsaved
             )
+            if any(each.interrupted for each in leases.values()):
+                changed = with_time_to_make_up(changed)
             return changed if latest.night == night else latest
 
         return await self._catalog.update(job.job, change)
@@ -598,11 +611,12 @@ class Nights:
             await self._cancel(campaigns, ("queued",), now_unix_s)
 
     def _lacks_failures(self, job: Job, book: Book) -> bool:
-        """Whether workers have told of failures whose traces the farm has not taken."""
+        """Whether workers that are still there have told of failures which the farm lacks."""
         assert job.night is not None
         reported = account_of_leases(job.night).outcomes.runs.get(Reason.VIOLATION, 0)
         counted = max(book.total.knowledge.failures, reported)
-        return bool(job.night.unsaved) or counted > self._catalog.count_failures_in(job)
+        lacking = max(len(job.night.unsaved), counted - self._catalog.count_failures_in(job))
+        return lacking > len(stranded_traces_of(job.night))
 
     def _are_failures_arriving(self, job: Job, draft: Draft, now_unix_s: float) -> bool:
         """Whether the night lacks failing traces, and its workers are still handing those in."""

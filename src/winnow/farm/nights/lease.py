@@ -25,10 +25,11 @@ from winnow.farm.records.night_accounts import COORDINATOR_LOST, cut_off, summed
 from winnow.farm.records.night_log import EndedShift, Worked
 from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.scheduling.admission import home_of
+from winnow.night.pace import unreported_s
 
 LOOK_EVERY_S = 0.5
-# Ended shifts are reported after the first of these times, and clean runs after the second.
-REPORT_AFTER_S = (2.0, 30.0)
+# Ended shifts are reported after the first of these times, and clean runs within the second.
+SOON_S, AT_LAST_S = 2.0, 30.0
 _SLACK = 1.25  # times an even part of the farm's workers, for which a lease may have shifts
 _MOST_SHIFTS_IN_A_REPORT = 100
 _SHORTEST_STALL_S = 5.0
@@ -50,6 +51,8 @@ class NightLease:
         self._earlier = self._reported = earlier
         self._ended: list[EndedShift] = []
         self._reported_s = -math.inf
+        night_s = night.night.until_unix_s - night.submitted_unix_s
+        self._report_after_s = SOON_S, max(unreported_s(night_s, AT_LAST_S), SOON_S)
         self._stalls: list[Span] = []
         self._awake_unix_s = farm.storage.ledger.unix_s()
 
@@ -121,18 +124,26 @@ class NightLease:
         waited_s = asyncio.get_running_loop().time() - self._reported_s
         has_changed = self._ended or (run.shifts if run else 0) != self._reported.shifts
         has_changed = has_changed or bool(run and run.has_shifts_news)
-        is_due = waited_s >= REPORT_AFTER_S[0 if has_changed else 1] and not is_closed
+        is_due = waited_s >= self._report_after_s[0 if has_changed else 1] and not is_closed
         is_pressing = len(self._ended) >= _MOST_SHIFTS_IN_A_REPORT or (run and run.has_bad_news)
         if is_due or is_pressing or is_closed != self._reported.is_closed:
             await self._report(is_closed=is_closed)
 
     def _runs_without_a_shift(self, night: Night) -> tuple[LostRun, ...]:
-        """The owed runs that we have given up, and at the night's home those of lost leases."""
+        """The owed runs that we have given up, and our part of those of lost leases.
+
+        All leases share those, so that none begins fresh shifts while another falls behind.
+        """
         farm, present = self._farm, self._farm.homes()
-        is_home = present and home_of(self._night_id, present) == farm.session
+
+        def is_ours(run: LostRun) -> bool:
+            return bool(present) and home_of(str(run.seed), present) == farm.session
+
         others = (it for session, it in night.leases.items() if session != farm.session)
         debts = [
-            LeaseAccount(owed=it.owed if is_home and it.is_lost else (), taken_over=it.taken_over)
+            LeaseAccount(
+                owed=tuple(filter(is_ours, it.owed if it.is_lost else ())), taken_over=it.taken_over
+            )
             for it in others
         ]
         return () if night.is_futile else summed([self._earlier, *debts]).owed
@@ -162,8 +173,8 @@ class NightLease:
         unsaved_among = partial(self._farm.nights.unsaved_among, self._night_id)
         under_way: list[LostRun] = []
         if self._run:
-            soon_s, at_last_s = (each + 2 * LOOK_EVERY_S for each in REPORT_AFTER_S)
-            under_way += self._run.runs_under_way(at_last_s)
+            soon_s, at_last_s = (each + 2 * LOOK_EVERY_S for each in self._report_after_s)
+            under_way += self._run.runs_under_way(at_last_s + _UNHEARD_FOR_S)
             under_way += self._run.next_shifts(self._slots, at_last_s, soon_s)
             self._run.has_shifts_news = self._run.has_bad_news = False
             self._run.forget_saved_traces(unsaved_among)

@@ -11,7 +11,7 @@ that run is *owed* until the shift's next worker has made it again from its seed
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -103,6 +103,7 @@ class NightRun(JobRun):
         self._taken_over: dict[LostRun, bool] = {}  # those of others, and whether they were made
         self._announced: deque[LostRun] = deque()  # the first runs of its next shifts
         self._clean_on: Counter[str] = Counter()  # runs, by machine
+        self._stranded: tuple[str, ...] = ()  # the unsaved traces of workers that have vanished
 
     @property
     def is_over(self) -> bool:
@@ -114,7 +115,8 @@ class NightRun(JobRun):
 
     def account(self) -> LeaseAccount:
         under_way = (each.account for each in (*self._at_work.values(), *self._waiting))
-        account = summed([self._closed, *under_way, LeaseAccount(clean_on=self._clean_on)])
+        besides = LeaseAccount(clean_on=self._clean_on, stranded=self._stranded)
+        account = summed([self._closed, *under_way, besides])
         return replace(
             account,
             blame=account.blame and account.blame.but_for(self._census.revoked),
@@ -123,8 +125,16 @@ class NightRun(JobRun):
             taken_over=tuple(run for run, is_made in self._taken_over.items() if is_made),
         )
 
-    def take_over(self, owed: Iterable[LostRun]) -> None:
-        """Begins a shift for each of these runs, whose own shifts went with their coordinator."""
+    def take_over(self, owed: Collection[LostRun]) -> None:
+        """Begins a shift for each of these runs, whose own shifts went with their coordinator.
+
+        It drops those that are owed no longer, as when that coordinator was only paused.
+        """
+        due = {*owed, *self._owed}
+        for shift in [it for it in self._waiting if it.is_taken_over and not it.run.has_begun]:
+            if shift.owed and shift.owed not in due:
+                del self._waiting[shift]
+                self._taken_over.pop(shift.owed, None)
         for lost in owed:
             if lost not in self._taken_over:
                 self._make_up_for(lost, lost.number, lost.seconds)
@@ -160,6 +170,7 @@ class NightRun(JobRun):
     ) -> None:
         """Makes room in the account for the names of further traces that have no receipt."""
         self._closed.outcomes.unsaved = unsaved_among(self._closed.outcomes.unsaved)
+        self._stranded = unsaved_among(self._stranded)
 
     @property
     def _free_slots(self) -> int:
@@ -241,6 +252,7 @@ class NightRun(JobRun):
     def note_vanished(self, task: Task, reason: str) -> None:
         shift, work = self._at_work[task.id], task.work
         shift.run.note_vanished(task, reason)
+        self._stranded += shift.reported.unsaved
         if isinstance(work, Fuzz) and not shift.owed:
             shift.owed = shift.run_lost_at(self._now_s)
             shift.owed_s, self._owed[shift.owed] = shift.owed.seconds, None

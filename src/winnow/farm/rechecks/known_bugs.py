@@ -95,7 +95,9 @@ def make_checks(client: Client, night: str) -> None:
             for each in done:
                 each.result()
             under_way = {name: each for name, each in under_way.items() if each not in done}
-            due = _insist(partial(client.due_checks, night))
+            until_s, due = now_s + due.left_s, _insist(partial(client.due_checks, night))
+            if (more_s := now_s + due.left_s - until_s) > 0:  # the night has had a loss
+                known.allow_more_time(more_s)
 
 
 class KnownBugs:
@@ -111,10 +113,16 @@ class KnownBugs:
         self._is_repeated = due.is_repeated
         self._began_unix_s = due.began_unix_s
         self._stored = due.build
+        self._sites: list[FarmReplays] = []  # of the checks that are under way
+
+    def allow_more_time(self, seconds: float) -> None:
+        for site in [*self._sites]:
+            site.deadline_s += seconds
 
     def replay(self, due: DueReplay, deadline_s: float) -> CheckOutcome:
         """Replays a known bug on the night's build, and records whether it is fixed or back."""
         bug, site = due.bug, self._site(due.bug, deadline_s)
+        self._sites.append(site)
         try:
             is_own = bug.is_of(self._stored.target)
             found = self._recheck(bug, site, due.may_record) if is_own else self._try(bug, site)
@@ -122,6 +130,8 @@ class KnownBugs:
             raise
         except Exception as error:
             found = Recheck(bug, "inconclusive", _reason_of(error))
+        finally:
+            self._sites.remove(site)
         if found is None:
             return CheckOutcome(ReplayedBug(bug.bug, None, "", bug.parts))
         # The check itself may have split roads off. Any that came meanwhile it has not covered.

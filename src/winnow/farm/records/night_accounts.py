@@ -44,6 +44,7 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
     outcomes, setbacks, clean_on = OutcomeTally(), Counter[str](), Counter[str]()
     taken_over = dict.fromkeys(run for each in accounts for run in each.taken_over)
     owed = dict.fromkeys(run for each in accounts for run in each.owed)
+    stranded = {trace for each in accounts for trace in each.stranded}
     for each in accounts:
         outcomes.absorb(each.outcomes)
         setbacks.update(each.setbacks)
@@ -61,11 +62,18 @@ def summed(accounts: Sequence[LeaseAccount]) -> LeaseAccount:
         clean_on=dict(clean_on.most_common(_MOST_MACHINES)),
         owed=tuple(run for run in owed if run not in taken_over),
         taken_over=tuple(run for run in taken_over if run not in owed),
+        interrupted=sum(each.interrupted for each in accounts),
+        stranded=tuple(trace for trace in outcomes.unsaved if trace in stranded),
     )
 
 
 def account_of_leases(night: Night | None) -> LeaseAccount:
     return summed([*night.leases.values()] if night else [])
+
+
+def stranded_traces_of(night: Night) -> set[str]:
+    """The failing traces that the farm lacks, and that come only if a lost worker does."""
+    return {it for each in night.leases.values() for it in each.stranded} & {*night.unsaved}
 
 
 def tag_of(machine: str) -> str:
@@ -89,6 +97,8 @@ def cut_off(account: LeaseAccount, why: RunOutcome, owed: Iterable[LostRun] = ()
     lost = OutcomeTally()
     lost.add(why, account.shifts)
     losses = LeaseAccount(outcomes=lost, owed=tuple(owed))
+    if why is COORDINATOR_LOST:
+        losses = replace(losses, interrupted=account.shifts, stranded=account.outcomes.unsaved)
     return replace(summed([account, losses]), shifts=0, is_closed=True)
 
 
