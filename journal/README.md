@@ -102,6 +102,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Sitting between processes that all have the same addresses](sitting-between-processes.md)
 - [A network for each process](a-network-for-each-process.md)
 - [A seam for other protocols](a-seam-for-other-protocols.md)
+- [P4Runtime and gNMI, with the user's own pipeline](p4runtime.md)
 - [Real routers, with Winnow as the wire](routers.md)
 - [Links that carry every frame, and routers that are judged by real packets](routers-on-real-links.md)
 - [What the documents admitted at 8c64a323: nights, the list of bugs, and standstills](admitted-at-8c64a323-nights.md)

@@ -187,6 +187,11 @@ _PLOVER = {
     "deaf-subscriber": PlantedBug("blackhole", 3),
     "endless-lock": PlantedBug("one-master", 3),
 }
+_FULMAR = dict.fromkeys(
+    ("lost-wakeup", "hopeful-cache"),
+    PlantedBug("blackhole", 2, also_breaks=("loop", "isolation", "intent")),
+)
+_PETREL = {**_FULMAR, "deposed-write": PlantedBug("crash", 2)}
 _KESTREL = {
     name: PlantedBug(bug.invariant, bug.minimum_inputs, bug.is_flaky)
     for name, bug in KESTREL_BUGS.items()
@@ -257,6 +262,12 @@ SUBJECTS: dict[str, Subject] = {
     ),
     "plover": SilentSubject(
         "real", "plover/target.toml", "leaf-spine:8", 60_000, _PLOVER, prefix="PLOVER"
+    ),
+    "petrel": SilentSubject(
+        "real", "p4runtime/target.toml", "leaf-spine:8", 30_000, _PETREL, prefix="PETREL"
+    ),
+    "fulmar": SilentSubject(
+        "real", "gnmi/target.toml", "leaf-spine:8", 15_000, _FULMAR, prefix="FULMAR"
     ),
     "tern": SilentSubject(
         "real", "tern/target.toml", "leaf-spine:8", 100_000, _TERN, prefix="TERN"

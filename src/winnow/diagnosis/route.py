@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from winnow.fabric.by_protocol import switch_maker
 from winnow.fabric.checking.walk import Arrival, Walk, walk
 from winnow.fabric.device import Forwarding
 from winnow.fabric.inputs import rewire
@@ -164,7 +165,8 @@ class _Follower:
 
     def __init__(self, trace: Trace, witness: Witness) -> None:
         target, topology = trace.header.target, trace.header.topology
-        self._network = Network(topology, target.replicas, target.switches)
+        self._network = Network(topology, target.replicas, target.switches, switch_maker(target))
+        self._keeps_config = bool(target.gnmi and target.gnmi.persistent)
         self._network.follows_real_frames = trace.header.follows_real_frames
         self.wiring = self._network.wiring
         self.rules: dict[Hop, object] = {}  # the entry that the frame last matched at each hop
@@ -186,6 +188,8 @@ class _Follower:
     def apply(self, line: Line, now_s: float) -> bool:
         """Applies an input to the emulated network. True if it changed the wiring."""
         if plain_kind_of(line) in ("switch-down", "switch-up") and line.switch is not None:
+            if self._keeps_config:
+                self._catch_up(line.switch)
             self._unread.pop(line.switch, None)
         return rewire(self._network, line, now_s)
 
@@ -222,8 +226,15 @@ class _Follower:
         return (ending.kind, ending.place) if ending else _SOUND
 
     def _probe(self, arrival: Arrival) -> Forwarding:
-        network, (switch, in_port, frame) = self._network, arrival
+        switch, in_port, frame = arrival
         self._on_the_way.add(switch)
+        self._catch_up(switch)
+        forwarding = self._network.switches[switch].probe(in_port, frame)
+        self.rules[Hop(switch, in_port)] = forwarding.rule
+        return forwarding
+
+    def _catch_up(self, switch: int) -> None:
+        network = self._network
         for record, at_s in self._unread.pop(switch, ()):
             if isinstance(record, Message):
                 network.receive(switch, ~record.source, record.data, at_s)
@@ -231,6 +242,3 @@ class _Follower:
                 network.connect(switch, record.replica)
             else:
                 network.disconnect(switch, record.replica)
-        forwarding = network.switches[switch].probe(in_port, frame)
-        self.rules[Hop(switch, in_port)] = forwarding.rule
-        return forwarding

@@ -70,6 +70,7 @@ class Network:
         self.follows_real_frames = True
         self._dead_ends = DeadEnds(self.wiring)
         self._storms = Storms()
+        self._shut: dict[int, frozenset[int]] = {}  # the ports that each switch has taken down
         self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
         self._replicas = range(replicas)
         self._mastered: Counter[int | None] = Counter()  # how many switches each is master of
@@ -140,7 +141,8 @@ class Network:
         if not self.wiring.set_switch(switch, up):
             return False
         self.revision += 1
-        port_states = self.wiring.port_states(switch)
+        states = self.wiring.port_states(switch).items()
+        port_states = {it: is_up and not self._faces_a_shut(switch, it) for it, is_up in states}
         self._absorb(switch, self.switches[switch].reboot(port_states, now_s))
         self.paths.note_switch(switch)
         for host in self.wiring.hosts.values():
@@ -269,9 +271,18 @@ class Network:
 
     def _update_port(self, switch: int, port: int) -> None:
         if self.is_up(switch):
-            link_up = self.wiring.is_port_up(switch, port)
+            link_up = self.wiring.is_port_up(switch, port) and not self._faces_a_shut(switch, port)
             self.paths.note_port(switch, port)
             self._absorb(switch, self.switches[switch].set_port(port, link_up))
+
+    def _faces_a_shut(self, switch: int, port: int) -> bool:
+        far_end = self.wiring.far_ends[switch][port]
+        return far_end is not None and far_end[1] in self._shut.get(far_end[0], ())
+
+    def _note_shut(self, switch: int, ports: frozenset[int]) -> None:
+        changed, self._shut[switch] = ports ^ self._shut.get(switch, frozenset()), ports
+        for far_end in filter(None, map(self.wiring.far_ends[switch].get, sorted(changed))):
+            self._update_port(*far_end)
 
     def _absorb(self, switch: int, effects: Effects) -> None:
         """Updates the network after a call to one switch: queues the messages that the switch sent,
@@ -296,6 +307,8 @@ class Network:
             self._masters[switch] = effects.master
         if (due_s := effects.next_expiry_s) != self._expiries_s[switch]:
             self._set_expiry(switch, due_s)
+        if effects.shut_ports is not None:
+            self._note_shut(switch, effects.shut_ports)
         if effects.warning:
             self._warn(effects.warning)
         if effects.is_unfaithful and not self.why_unfaithful:

@@ -283,6 +283,27 @@ def _obstacle_to(recorded: Target, build: Target) -> str:
     return misfit(recorded, build) or (misfit(recorded, build.judge) if build.judge else "")
 
 
+def _misfit_of_switches(recorded: Target, build: Target) -> str:
+    """A bug must not go away because the switches have changed, or are judged otherwise."""
+    if build.protocol is not recorded.protocol:
+        return f"it speaks {build.protocol.name}, and the trace is in {recorded.protocol.name}"
+    if recorded.gnmi and build.gnmi:
+        if build.gnmi.persistent != recorded.gnmi.persistent:
+            return "only the devices of one of them keep their configuration through a reboot"
+        if recorded.gnmi.intent and not build.gnmi.intent:
+            return "it names no `intent` under [gnmi]"
+    if (old := recorded.p4runtime) and (new := build.p4runtime):
+        if bool(old.preloaded) != bool(new.preloaded):
+            return "only the switches of one of them are `preloaded`"
+        pairs = (old.actions, new.actions), (old.fields, new.fields), (old.first, new.first)
+        changed = [
+            name for was, now in pairs for name in was if now.get(name, was[name]) != was[name]
+        ]
+        for name in (*changed, *(each for each in old.tables if each in new.unrelated)):
+            return f'it maps "{name}" otherwise under [p4runtime]'
+    return ""
+
+
 def misfit(recorded: Target, build: Target) -> str:
     """Names something that a trace of `recorded` needs and `build` lacks, if there is any."""
     if build.replicas != recorded.replicas:
@@ -292,6 +313,8 @@ def misfit(recorded: Target, build: Target) -> str:
         )
     if build.openflow.own_switches != recorded.openflow.own_switches:
         return "only one of them brings its own switches, whose tables cannot be judged"
+    if obstacle := _misfit_of_switches(recorded, build):
+        return obstacle
     if build.peers.framing != recorded.peers.framing:
         return (
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'

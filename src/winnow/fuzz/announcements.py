@@ -20,7 +20,7 @@ from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
 # These may be caught while the next fault waits for the controller to act on a move.
-_ANSWERS = (*ENTRY_WRITES, "BARRIER_REQUEST", "BARRIER_REPLY", "WRITE_REPLY")
+_ANSWERS = (*ENTRY_WRITES, "BARRIER_REQUEST", "BARRIER_REPLY", "WRITE_REPLY", "GNMI_SET_REPLY")
 # For so many bursts after a switch has reconnected, no host moves to it. If its table-miss entry
 # may have been dropped, it sends no packet-ins until the controller next checks its tables.
 _UNSTEADY_AFTER_RECONNECT = 2

@@ -87,8 +87,12 @@ def _connections(checkup: Checkup, target: Target, switches: int) -> Iterator[Re
     for number, replica in enumerate(checkup.replicas):
         text = f"replica {number} shook hands with {replica.switches} of {switches} switches"
         if replica.hang_ups:
-            text += f", and hung up {replica.hang_ups} times (the switches dial again)"
-        if replica.switches == 0:
+            text += f", and hung up {replica.hang_ups} times"
+            text += "" if target.grpc else " (the switches dial again)"
+        if replica.switches == 0 and target.grpc:
+            text += ", as befits a standby" if checkup.has_spoken else ""
+            yield Remark("note" if checkup.has_spoken else "FAIL", "connections", text)
+        elif replica.switches == 0:
             advice = "It sent no FEATURES_REQUEST. It must speak OpenFlow 1.3."
             if not target.openflow.tls:
                 advice += " If it expects TLS, set `tls = true` under [openflow]."

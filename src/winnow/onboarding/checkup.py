@@ -55,10 +55,12 @@ class Checkup(Struct, frozen=True):
     logs: tuple[str, ...]  # the end of each replica's log
     expects_switches: bool  # False if the target brings its own switches
     idle_invariants: tuple[str, ...] = ()  # those that had nothing to judge with no faults
+    calls_switches: bool = False  # as with gRPC, where a standby need not call any
 
     @property
     def has_spoken(self) -> bool:
-        return not self.expects_switches or all(replica.switches for replica in self.replicas)
+        enough = any if self.calls_switches else all
+        return not self.expects_switches or enough(replica.switches for replica in self.replicas)
 
     @property
     def is_ok(self) -> bool:
@@ -103,6 +105,7 @@ def check_up(target: Target, topology: Topology, target_path: Path | None = None
         logs=summary.log_tails,
         expects_switches=target.controls_switches,
         idle_invariants=scenario.idle,
+        calls_switches=bool(target.grpc),
     )
 
 

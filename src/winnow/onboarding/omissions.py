@@ -13,8 +13,9 @@ def omissions(target: Target, path: Path, complaint: str) -> Iterator[str]:
     `complaint` is the error, which ends with the controller's log.
     """
     texts = "\n".join(text for at, text in texts_with_placeholders(target) if at[0] != "install")
-    if target.controls_switches and "{openflow_port}" not in texts:
-        yield "No command is given {openflow_port}, so the controller cannot know where to listen."
+    if target.controls_switches and (way := f"{{{target.way_to_switches}}}") not in texts:
+        verb = "call" if target.grpc else "listen"
+        yield f"No command is given {way}, so the controller cannot know where to {verb}."
     if target.install and "{installed}" not in texts:
         yield (
             "Nothing uses what `install` has put in {installed}. "

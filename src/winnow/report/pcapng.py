@@ -7,6 +7,7 @@ Winnow records messages, not packets, so the TCP around them is made up:
     Winnow      172.31.0.1. Each input, state change and wait for quiet is a commented syslog packet
 
 A message stands where it was sent. One that was held or lost says so in a comment.
+A trace has no HTTP/2 around its switches' gRPC messages, so each is a syslog packet in words.
 """
 
 import struct
@@ -33,6 +34,7 @@ _SYSLOG_PORT = 514
 _SYSLOG_NOTICE = b"<133>"
 # Wireshark gives these ports to no protocol of its own.
 _CLIENT_PORTS = range(50_000, 54_000)
+_MOST_SYSLOG_CHARACTERS = 8000
 _MOST_PAYLOAD_BYTES = 60_000
 _MOST_COMMENT_CHARS = 4000
 
@@ -90,6 +92,7 @@ class _Wire:
         others = [name for name in channels if name != PEER_CHANNEL]
         self._ports = {name: PEER_PORT + at for at, name in enumerate(others, start=1)}
         self._ports |= {name: _BGP_PORT for name, it in channels.items() if it.framing == "bgp"}
+        self._has_grpc = bool(trace.header.target.grpc)
         self._of_bfd = {name for name, it in channels.items() if it.framing == "bfd"}
         # By client, server, and the number of a connection between processes.
         self._open: dict[tuple[Node, Node, int], tuple[_End, _End]] = {}
@@ -109,7 +112,7 @@ class _Wire:
         match record:
             case Message():
                 yield from self._message(record, _fate_of(record, outcome))
-            case Connection(switch=switch, replica=replica):
+            case Connection(switch=switch, replica=replica) if not self._has_grpc:
                 yield from ((frame, "") for frame in self._close(switch, ~replica))
                 if record.is_open:
                     yield from ((frame, "") for frame in self._connect(switch, ~replica))
@@ -122,6 +125,10 @@ class _Wire:
 
     def _message(self, message: Message, comment: str) -> Iterator[tuple[bytes, str]]:
         route = message.route
+        if route is None and self._has_grpc:
+            text = text_of(message)[:_MOST_SYSLOG_CHARACTERS]
+            yield _syslog(self._addresses[message.source], text), comment or text
+            return
         if route and route.channel in self._of_bfd:
             source, dest = self._addresses[message.source], self._addresses[message.dest]
             yield _datagram(source, dest, _BFD_PORT, message.data[:_MOST_PAYLOAD_BYTES]), comment

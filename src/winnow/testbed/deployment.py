@@ -5,10 +5,12 @@ Nothing here waits. The loop that moves the messages is in testbed.py.
 """
 
 import resource
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
@@ -54,9 +56,13 @@ from winnow.trace.seeds import steering_seed_in
 from winnow.trace.targets.declaration_checks import machines_for
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.target import INTENT, Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
+
+if TYPE_CHECKING:
+    from winnow.fabric.grpc.gnmi.intent import Intent
 
 
 @dataclass(eq=False)
@@ -97,7 +103,12 @@ class Deployment:
             EvidenceFolder(options.evidence, workspace, resources) if options.evidence else None
         )
         self.judge = Judge(target, workspace)
-        self.checker = Checker(self.network, target.check.invariants, self.judge.functions())
+        self.intent = self._make_intent()
+        functions = {
+            **self.judge.functions(),
+            **({INTENT: self.intent.complaint} if self.intent else {}),
+        }
+        self.checker = Checker(self.network, target.check.invariants, functions)
         self.state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.log_watch, self._watch_of_the_unsure = LogWatch(target), LogWatch(target)
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
@@ -128,7 +139,22 @@ class Deployment:
         self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
     def _make_network(self) -> Network:
-        return make_network(self.target, self.topology, self.options, self.resources)
+        def time_of_day_ns() -> int:
+            return time.time_ns() + int(self.poller.skipped_s * 1e9)
+
+        return make_network(
+            self.target, self.topology, self.options, self.resources, time_of_day_ns
+        )
+
+    def _make_intent(self) -> "Intent | None":
+        """The file is replica 0's, if each replica has one."""
+        if not (self.target.gnmi and INTENT in self.target.check.invariants):
+            return None
+        from winnow.fabric.grpc.gnmi.intent import Intent
+
+        here = self.workspace.here
+        values = {"here": here, "state_dir": self.workspace.state_dir(0)}
+        return Intent(here / expand(self.target.gnmi.intent, values), self.network)
 
     def _make_wiring(self) -> ProcessWiring:
         shared = self.exchange, self.clock, self.namespaces, self.workspace.folder
@@ -142,7 +168,8 @@ class Deployment:
         target, options, resources = self.target, self.options, self.resources
         self.wiring = wiring = self._make_wiring()
         self.addresses = addresses = wiring.addresses
-        ports = (each.front_port for each in addresses.endpoints)
+        ports = [each.front_port for each in addresses.endpoints]
+        ports += addresses.openflow_ports if target.grpc else []
         self.clock.start(
             ports,
             options.real_time,
@@ -185,11 +212,19 @@ class Deployment:
         wiring.on_call = self.proxy.put_through
         wiring.pids_of = lambda process: self.machines[process.machine].members[process.name].pids()
         self.control_ports: list[ControlPort] = []
-        for number, replica in enumerate(self.replicas):
-            opener = switches_opener(self.exchange, target.openflow, replica.main)
-            listener = wiring.dial(replica.main.id, addresses.openflow_ports[number])
-            self.control_ports.append(OpenFlowPort(number, self.exchange, opener, listener))
+        self.control_ports += (self._make_control_port(each.main) for each in self.replicas)
         resources.callback(self.stop)
+
+    def _make_control_port(self, controller: Member) -> ControlPort:
+        number = controller.id.machine
+        opener = switches_opener(self.exchange, self.target, controller)
+        way_in = self.wiring.dial(controller.id, self.addresses.openflow_ports[number])
+        if not self.target.grpc:
+            return OpenFlowPort(number, self.exchange, opener, way_in)
+        from winnow.testbed.grpc.port import GrpcPort  # it needs the extra
+
+        addresses = self.addresses.of_switches(number)
+        return GrpcPort(number, self.exchange, opener, way_in.stack, addresses, self.control_ports)
 
     def _serves_switches(self, process: ProcessId) -> bool:
         return process.name == self.layout.controller and process.machine < len(self.replicas)
@@ -242,6 +277,10 @@ class Deployment:
     def _expect(self, member: Member) -> None:
         self._require_free_ports(member)
         self.proxy.expect(member.id)
+        # A controller that calls its switches must find them listening from its first moment.
+        if self.target.grpc and self._serves_switches(member.id):
+            for switch in self.topology.switches:
+                self._allow(switch, member.id.machine)
 
     def _require_free_ports(self, member: Member) -> None:
         """While a process is down, a program that knows nothing of Winnow can take its port. The
@@ -267,9 +306,13 @@ class Deployment:
                 self.connect(switch, member.id.machine)
 
     def connect(self, switch: int, replica: int) -> None:
-        """Makes a switch dial a replica, unless either is down or their channel is cut."""
+        """Lets a switch and a replica connect, unless either is down or their channel is cut."""
+        if self.replicas[replica].is_alive:
+            self._allow(switch, replica)
+
+    def _allow(self, switch: int, replica: int) -> None:
         is_cut = (switch, replica) in self.cut_channels or (switch, replica) in self.unconnected
-        if self.replicas[replica].is_alive and self.network.is_up(switch) and not is_cut:
+        if self.network.is_up(switch) and not is_cut:
             self.control_ports[replica].want(switch)
 
     def _disconnect(self, members: list[Member]) -> None:
@@ -348,7 +391,8 @@ class Deployment:
     def why_unfaithful(self) -> str:
         """Says how Winnow's switches, TLS or clock have differed from real ones, or is empty."""
         of_the_network = self.network.why_unfaithful or self.proxy.why_unfaithful
-        return of_the_network or self.clock.why_unfaithful()
+        of_the_intent = self.intent.why_unknown if self.intent and self.is_judged() else ""
+        return of_the_network or of_the_intent or self.clock.why_unfaithful()
 
     def why_time_shows(self) -> str:
         """Says how the run can have seen that time was skipped, or is empty. Files are left out

@@ -13,7 +13,7 @@ from winnow.fabric.network import Network
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import InvariantError
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC, Expectation
-from winnow.trace.targets.target import INVARIANTS
+from winnow.trace.targets.target import INTENT, INVARIANTS
 from winnow.trace.violation import Violation, Witness
 
 CustomInvariant = Callable[[NetworkView], str | None]
@@ -52,7 +52,7 @@ class Checker:
         self, network: Network, names: Sequence[str], custom: Mapping[str, CustomInvariant]
     ) -> None:
         self._network = network
-        self._names = [*(name for name in INVARIANTS if name in names), *custom]
+        self._names = [*(it for it in INVARIANTS if it in names and it != INTENT), *custom]
         self._custom = custom
         self._expectations: set[Expectation] = set()  # so far, since inputs may change the rules
         self._judged_revision = -1

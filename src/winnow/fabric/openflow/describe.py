@@ -62,12 +62,12 @@ def _details(name: str, data: bytes) -> str:
             _, _, reason, table, _ = PACKET_IN.unpack_from(body)
             match, end = read_match(body, PACKET_IN.size)
             why = _word(("no-match", "action", "invalid-ttl"), reason)
-            return f"{why} table={table} {match} {_frame(body[end + 2 :])}"
+            return f"{why} table={table} {match} {describe_frame(body[end + 2 :])}"
         case "PACKET_OUT":
             _, in_port, length = commands.PACKET_OUT.unpack_from(data)
             rest = data[commands.PACKET_OUT.size :]
             to_do = actions.show_actions(actions.parse_packet_out_actions(rest[:length]))
-            return f"in_port={_port(in_port)} actions={to_do} {_frame(rest[length:])}"
+            return f"in_port={_port(in_port)} actions={to_do} {describe_frame(rest[length:])}"
         case "PORT_STATUS":
             number, _, _, _, state, *_ = ports.PORT.unpack_from(body, PORT_STATUS.size)
             changes = ("added", "deleted", "up" if state & ports.STATE_LIVE else "down")
@@ -95,7 +95,7 @@ def _port(number: int) -> str:
     return actions.PORT_NAMES.get(number, str(number))
 
 
-def _frame(data: bytes) -> str:
+def describe_frame(data: bytes) -> str:
     frame = parse_frame(data)
 
     def shown(field: fields.Field) -> str:

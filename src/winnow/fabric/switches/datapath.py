@@ -34,6 +34,7 @@ class Effects(Struct, gc=False):
     # The switch's state after the call, so that the network need not make a second call to ask.
     master: int | None = None
     next_expiry_s: float = inf
+    shut_ports: frozenset[int] | None = None  # those whose far ends lose their carrier, if known
 
 
 class Datapath:

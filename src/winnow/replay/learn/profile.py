@@ -18,9 +18,17 @@ from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Fingerprints, Target
 
 _RECORDS_SAMPLED = 40_000
-# These OpenFlow types always count as periodic, since in a run full of faults their intervals are
+# These types of message always count as periodic, since in a run full of faults their intervals are
 # often too uneven to show it. ChatterFilter still recognizes those that an input has caused.
-_PROBES = ("ECHO_*", "MULTIPART_*", "PACKET_IN", "PACKET_OUT")
+_PROBES = (
+    "ECHO_*",
+    "MULTIPART_*",
+    "PACKET_IN",
+    "PACKET_OUT",
+    "READ_*",
+    "GNMI_GET_*",
+    "GNMI_SAMPLE",
+)
 
 
 def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:

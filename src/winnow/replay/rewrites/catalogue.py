@@ -15,6 +15,7 @@ from winnow.replay.rewrites import (
     overtaken,
     unfinished,
     views,
+    writes,
 )
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite
@@ -42,6 +43,7 @@ _RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
     unfinished.unfinished_operation,
     unfinished.unfinished_writing,
     unfinished.unfinished_warmup,
+    writes.unanswered_write,
     _beside_a_store,
     outages.long_outage,
     outages.lone_leader,

@@ -14,12 +14,27 @@ from winnow.diagnosis.route import entry_that_turns_back
 from winnow.protocols.southbound import type_of
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Row, RowMaker, Said
+from winnow.report.why.suspects import updates_in
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
 from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.violation import Hop
 from winnow.trace.words import describe_node
 
-_TOLD_TYPES = ("FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD", "ROLE_REQUEST", "ROLE_REPLY", "ERROR")
+_TOLD_TYPES = (
+    "FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD", "ROLE_REQUEST", "ROLE_REPLY", "ERROR",
+    "WRITE_REQUEST", "SET_PIPELINE_REQUEST", "ARBITRATION_REQUEST", "ARBITRATION_REPLY",
+    "STREAM_END", "GNMI_SET_REQUEST",
+)  # fmt: skip
+_PUTS = ("FLOW_MOD add", "FLOW_MOD modify", "WRITE_REQUEST insert", "WRITE_REQUEST modify")
+_TAKES = (
+    "FLOW_MOD delete",
+    "FLOW_REMOVED",
+    "WRITE_REQUEST delete",
+    "SET_PIPELINE",
+    "goes down",
+    "GNMI_SET_REQUEST delete",
+)
+_CONFIRMATIONS = ("BARRIER_REPLY", "WRITE_REPLY", "GNMI_SET_REPLY")
 _MOST_CHANGES = 24
 _MOST_CAUSES = 7
 # Longer than a batching delay or a round of replication, and shorter than most timeouts.
@@ -95,7 +110,13 @@ def _history(run: ToldRun) -> list[Change]:
                 and record.line.switch in suspects.switches
             ):
                 switch = record.line.switch or 0
-                said = Said(f"switch {switch}", "goes down, and loses all its entries")
+                gnmi = run.trace.header.target.gnmi
+                text = (
+                    "reboots"
+                    if gnmi and gnmi.persistent
+                    else "goes down, and loses all its entries"
+                )
+                said = Said(f"switch {switch}", text)
         elif isinstance(record, Connection):
             # The connections that close at the end are the run's own tearing down.
             is_told = position <= (run.happenings[-1].position if run.happenings else 0)
@@ -108,6 +129,7 @@ def _history(run: ToldRun) -> list[Change]:
             if switch in suspects.switches and type_of(record.data) in _TOLD_TYPES:
                 text = run.text_at(position)
                 if suspects.is_at_a_switch(switch, text):
+                    text = suspects.narrowed(switch, text)
                     said = Said(" → ".join(map(describe_node, (record.source, record.dest))), text)
                     is_lost = outcomes.get(position, record.fate) is not Fate.DELIVERED
                     fate = "lost" if is_lost else "refused" if _is_refused(run, position) else ""
@@ -123,7 +145,9 @@ def _is_refused(run: ToldRun, position: int) -> bool:
     """
     following = run.trace.records[position + 1 : position + 3]
     answers = (each for each in following if type(each) is Message and each.cause == position)
-    return any(each.source >= 0 and type_of(each.data) == "ERROR" for each in answers)
+    errors = (each for each in answers if each.source >= 0 and type_of(each.data) == "ERROR")
+    # With UNKNOWN, a P4Runtime switch says that it has refused only some updates of a batch.
+    return any(not run.wording.of_message(each).startswith("ERROR UNKNOWN:") for each in errors)
 
 
 def _writer_in(history: list[Change], switch: int, entry: str) -> Change | None:
@@ -135,14 +159,18 @@ def _writer_in(history: list[Change], switch: int, entry: str) -> Change | None:
     for change in reversed(history):
         if change.fate or change.switch != switch:
             continue
-        text = re.sub(r" \([^)]*\)", "", change.said.text)
-        if entry and text.startswith(("FLOW_MOD add", "FLOW_MOD modify")):
-            # A plain modify names no priority.
-            if f"{entry[entry.find('match=') :]} " in f"{text} " and f"{entry.split()[0]} " in text:
-                return change
-        elif not entry and text.startswith(("FLOW_MOD delete", "FLOW_REMOVED", "goes down")):
+        updates = updates_in(re.sub(r" \([^)]*\)", "", change.said.text))
+        if any(_puts(each, entry) if entry else each.startswith(_TAKES) for each in updates):
             return change
     return None
+
+
+def _puts(text: str, entry: str) -> bool:
+    if text.startswith(("GNMI_SET_REQUEST replace", "GNMI_SET_REQUEST update")):
+        return True  # the history has only those that name the frame's addressee
+    # A plain modify names no priority.
+    table, rest = entry.split()[0], entry[entry.find("match=") :]
+    return text.startswith(_PUTS) and f"{rest} " in f"{text} " and f"{table} " in text
 
 
 def _causes_of(writer: Change, run: ToldRun) -> tuple[list[Row], float]:
@@ -156,7 +184,7 @@ def _causes_of(writer: Change, run: ToldRun) -> tuple[list[Row], float]:
         Its other writes and their barriers are left out, since they are effects of the same
         decision and not its cause.
         """
-        is_effect = each.kind == "openflow" and (each.source < 0 or each.type == "BARRIER_REPLY")
+        is_effect = each.kind == "openflow" and (each.source < 0 or each.type in _CONFIRMATIONS)
         is_its_own = written.source in (each.source, each.dest) and each.kind != "settle"
         # A line that was logged just before the write may be read just after it.
         is_just_logged = each.is_logged and each.time_us - written.time_us < 1000

@@ -329,7 +329,9 @@ class Comparer:
         """Returns the text by which an event is matched with its like in another run, with details
         that differ by chance left out. Returns "" for an event that is not compared.
         """
-        is_a_read = each.type.startswith(("BARRIER", "ECHO", "MULTIPART"))
+        is_a_read = each.type.startswith(
+            ("BARRIER", "ECHO", "MULTIPART", "WRITE_REPLY", "READ_", "GNMI_GET", "GNMI_SET_REPLY")
+        )
         # Questions that change nothing come and go with the controller's timers.
         is_a_poll = is_a_read and not each.is_handshake and each.input_number is None
         if is_a_poll or each.kind in ("input", "settle"):

@@ -12,6 +12,7 @@ from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Witness
 
 _MOST_HOPS = 6
+_BATCHES = ("WRITE_REQUEST", "GNMI_SET_REQUEST")
 
 
 class Suspects:
@@ -46,19 +47,36 @@ class Suspects:
         self._sender = hosts.get(witness.hosts[0]) if witness.hosts else None
 
     def is_at_a_switch(self, switch: int | None, text: str) -> bool:
-        """Says whether an OpenFlow message affects what a switch on the broken path does with the
-        lost frame.
+        """Says whether a southbound message affects what a switch on the broken path does with
+        the lost frame.
         """
         if switch not in self.switches:
             return False
         if self.is_about_roles:
-            return text.startswith(("ROLE_", "ERROR", "connection"))
+            return text.startswith(("ROLE_", "ARBITRATION_", "STREAM_END", "ERROR", "connection"))
         if class_named(text) not in (MessageClass.WRITE, MessageClass.REMOVAL):
             return False
+        return any(self._affects_the_frame(switch, each) for each in updates_in(text))
+
+    def narrowed(self, switch: int, text: str) -> str:
+        """Leaves out the updates of a gRPC batch that have no bearing on the lost frame."""
+        if len(updates := updates_in(text)) == 1:
+            return text
+        ids = [each for each in updates[-1:] if " election_id=" in each]
+        kept = [each for each in updates if self._affects_the_frame(switch, each)]
+        parts = [each.partition(" ")[2] for each in kept]
+        parts += [f"and {others} more"] if (others := len(updates) - len(kept + ids)) else []
+        parts += [each.partition(" ")[2] for each in ids]
+        return f"{text.partition(' ')[0]} {'; '.join(parts)}"
+
+    def _affects_the_frame(self, switch: int | None, text: str) -> bool:
         bare = re.sub(r" \([^)]*\)", "", text) + " "
+        if re.match(r"WRITE_REQUEST \w+ group=", text):  # an entry does not say that it uses one
+            return self.witness.kind == "dead-group"
         if text.startswith("GROUP_MOD"):
             return any(f"{group} " in bare for group in (*self._groups, "group=all"))
         is_wipe = text.startswith("FLOW_MOD delete ") and " match=any " in bare
+        is_wipe |= text.startswith("SET_PIPELINE_REQUEST")
         is_entrys = bool(self._match) and f"{self._match} " in bare and switch in self.switches[-2:]
         return is_wipe or is_entrys or self._may_match_the_frame(bare)
 
@@ -71,6 +89,12 @@ class Suspects:
         sources = set(re.findall(r"_src=([^,\s]+)", text))
         is_from_another = sender is not None and bool(sources - {sender.mac, sender.ip})
         return bool(self._addressee and self._addressee.search(text)) and not is_from_another
+
+
+def updates_in(text: str) -> list[str]:
+    """Words each update of a gRPC batch as a message of its own. Others stay as they are."""
+    kind, _, updates = text.partition(" ")
+    return [f"{kind} {each}" for each in updates.split("; ")] if kind in _BATCHES else [text]
 
 
 def _any_of(words: list[str]) -> re.Pattern[str] | None:

@@ -28,10 +28,11 @@ from winnow.testbed.wire.relay import Relay
 from winnow.testbed.wire.wiring import Incoming, ProcessWiring
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.placeholders import expand
-from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, TlsKeys, keys_of
+from winnow.trace.targets.processes import ChannelSpec, TlsKeys, keys_of
+from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
-    from ssl import SSLError
+    from ssl import SSLContext, SSLError
 
     from winnow.testbed.wire.interception import Interception
 
@@ -42,9 +43,9 @@ _SLOW_DEATH_S = 0.2
 _LOOK_AT_THE_DYING_S = 0.005
 
 
-def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> OpenWire:
+def switches_opener(exchange: Exchange, target: Target, replica: Member) -> OpenWire:
     """Returns the function that opens a switch's end of a connection, with TLS if need be."""
-    if (keys := keys_of(spec.tls)) is None:
+    if (keys := keys_of((target.grpc or target.openflow).tls)) is None:
         return partial(Wire, exchange.poller)
     from winnow.testbed.wire.tls import TlsIdentity, TlsWire
 
@@ -53,7 +54,13 @@ def switches_opener(exchange: Exchange, spec: OpenFlowSpec, replica: Member) -> 
         exchange.recording.warn(_tls_failure(where, error))
 
     # The keys are not read before the first connection, since the controller may make them itself.
-    context = cache(TlsIdentity(keys, replica.placeholders, is_server=False).context)
+    @cache
+    def context() -> "SSLContext":
+        made = TlsIdentity(keys, replica.placeholders, is_server=bool(target.grpc)).context()
+        if target.grpc:
+            made.set_alpn_protocols(["h2"])
+        return made
+
     return lambda *ends: TlsWire(complain, exchange.poller, *ends).prepare(context()).release()
 
 

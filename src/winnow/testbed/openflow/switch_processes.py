@@ -5,27 +5,38 @@ switch becomes a round trip to its process. journal/switch-processes.md has what
 """
 
 import os
+from collections.abc import Callable
 from contextlib import ExitStack
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn, cast
 
+from winnow.fabric.by_protocol import switch_maker
 from winnow.fabric.device import Device
 from winnow.fabric.network import Network
-from winnow.fabric.switches.switch import Switch
 from winnow.testbed.options import Options
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Switches, Target
 from winnow.trace.topologies.topology import Topology
 
 
 def make_network(
-    target: Target, topology: Topology, options: Options, resources: ExitStack
+    target: Target,
+    topology: Topology,
+    options: Options,
+    resources: ExitStack,
+    time_of_day_ns: Callable[[], int],
 ) -> Network:
+    make_local = switch_maker(target, time_of_day_ns)
+    if target.gnmi and topology.subnets:
+        raise BadInputError("gNMI devices have no gateways (use a topology without subnets)")
     if options.switch_processes == "shared":
-        return Network(topology, target.replicas, target.switches)
+        return Network(topology, target.replicas, target.switches, make_local)
+    if target.grpc:
+        raise BadInputError("gRPC's switches share one process (leave --switch-processes out)")
 
     def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> Device:
-        remote = _RemoteSwitch(Switch(number, ports, limits))
+        remote = _RemoteSwitch(make_local(number, ports, limits))
         resources.callback(remote.end)
         return cast(Device, remote)
 
@@ -35,7 +46,7 @@ def make_network(
 class _RemoteSwitch:
     """Stands in for a switch that runs in a child process, and passes each method call on to it."""
 
-    def __init__(self, switch: Switch) -> None:
+    def __init__(self, switch: Device) -> None:
         self._pipe, far_end = Pipe()
         self._pid = os.fork()
         if self._pid == 0:
@@ -54,7 +65,7 @@ class _RemoteSwitch:
         os.waitpid(self._pid, 0)
 
 
-def _serve(switch: Switch, pipe: Connection) -> NoReturn:
+def _serve(switch: Device, pipe: Connection) -> NoReturn:
     """Answers calls in the child process until Winnow closes the pipe. It first closes all other
     descriptors, so that it does not keep the pipes of other switches open.
     """

@@ -56,7 +56,7 @@ class Workspace:
         if uses_own_keys(target):
             from winnow.testbed.wire.tls import make_keys
 
-            self._keys = make_keys(self.folder, Layout(target).hosts)
+            self._keys = make_keys(self.folder, Layout(target, topology.switches).hosts)
 
     @property
     def needs_an_overlay(self) -> bool:
@@ -74,8 +74,7 @@ class Workspace:
                 raise testbed_failure(f"the run's copy of the build failed: {error}") from error
 
     def placeholders(self, machine: int) -> dict[str, str]:
-        state_dir = _made(self.folder / f"state-{machine}")
-        own = {"topology": str(self.topology), "state_dir": str(state_dir)}
+        own = {"topology": str(self.topology), "state_dir": str(self.state_dir(machine))}
         return self.places_of(self._target) | own | self._keys
 
     def places_of(self, build: Target) -> dict[str, str]:
@@ -90,6 +89,9 @@ class Workspace:
 
     def places_of_old_build(self, old: Target) -> dict[str, str]:
         return self.places_of(old) | {"here": str(self.folders.old)}
+
+    def state_dir(self, machine: int) -> Path:
+        return _made(self.folder / f"state-{machine}")
 
     def temporary_dir(self, machine: int) -> Path:
         return _made(self.folder / f"tmp-{machine}")

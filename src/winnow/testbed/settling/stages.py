@@ -18,7 +18,7 @@ Stage = list[tuple[int, int]]  # each is a switch and a replica
 
 def stages_of(testbed: Testbed) -> list[Stage]:
     """A switch keeps its order if others are left out, as they are in a minimized trace."""
-    if not testbed.exchange.turns:
+    if not testbed.exchange.turns or testbed.target.grpc:  # with gRPC, it is the replicas that call
         return []
     seed, replicas = steering_seed_in(testbed.options.seeds), range(len(testbed.replicas))
     orders = {

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from winnow.testbed.system.ports import LOOPBACK, Ports
+from winnow.trace.targets.devices import DEVICE_ADDRESSES
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
 from winnow.trace.targets.processes import PEER_PORT, ChannelSpec
@@ -63,7 +64,17 @@ class Addresses:
             ends = (each for each in self.endpoints if each.channel == channel)
             values[f"{channel}_addresses"] = ",".join(map(_address_of, ends))
         values["peers"] = values.get(f"{PEER_PORT}_addresses", "")
+        if self.layout.target.grpc:
+            listed = (
+                f"{it}={host}:{port}" for it, (host, port) in self.of_switches(machine).items()
+            )
+            values[DEVICE_ADDRESSES] = ",".join(listed)
         return values | self.filled_lists(self.layout.target.lists)
+
+    def of_switches(self, machine: int) -> dict[int, tuple[str, int]]:
+        """Where this machine calls each switch with gRPC. It has no other use for that port."""
+        hosts = self.layout.switch_hosts.items()
+        return {switch: (host, self.openflow_ports[machine]) for switch, host in hosts}
 
     def filled_lists(self, lists: Mapping[str, str]) -> dict[str, str]:
         replicas = [number for number, group in enumerate(self.layout.groups) if not group]

@@ -45,6 +45,8 @@ class Referee:
         """
         deployment = self._deployment
         with deployment.stand_in.on_duty():
+            if deployment.intent:
+                deployment.intent.look()
             found = deployment.checker.check()
         judged = (
             each for each in deployment.state_invariants if deployment.may_judge(each.declared)

@@ -26,7 +26,8 @@ def check_declarations(target: Target) -> None:
     for index, declared in enumerate(target.inputs):
         claim_name(declared.name, names, ("input", index, "name"))
         _check_input(declared, target, ("input", index))
-    names = set(INVARIANTS) - {"exception", "hitless"}  # users' targets had those names first
+    # Users' targets had these names first.
+    names = set(INVARIANTS) - {"exception", "hitless", *([] if target.gnmi else ["intent"])}
     for index, invariant in enumerate(target.check.declared):
         claim_name(invariant.name, names, ("invariant", index, "name"))
         _check_invariant(invariant, target, ("invariant", index))

@@ -4,6 +4,7 @@ port.
 
 from collections.abc import Collection, Sequence
 from functools import cached_property
+from ipaddress import IPv4Address
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ SUBNET = "10.199.0"  # machine 0 has the first address in it
 ADDRESS_PLACEHOLDERS = ("machine_ip", "machine_name")
 MOST_ROUTERS = 249
 _ANY_SWITCHES = range(1, MOST_ROUTERS + 1)
+_FIRST_SWITCH_HOST = IPv4Address("127.1.0.1")
 _NO_MACHINE = "(none)"  # the group of a number that no switch has
 
 
@@ -25,13 +27,14 @@ class Layout:
     """
 
     def __init__(self, target: Target, switches: Collection[int] = _ANY_SWITCHES) -> None:
-        """The `switches` matter only to a target with routers (see routers.py)."""
+        """The `switches` matter only to a target with routers (see routers.py) or gRPC."""
         self.target = target
         processes = list(target.processes)
         if target.command:
             processes.append(ProcessSpec(CONTROLLER, target.command, image=target.image))
         of_replicas = [each for each in processes if not each.on]
-        self.controller = _user_of("openflow_port", of_replicas)  # the process that speaks OpenFlow
+        self.controller = _user_of(target.way_to_switches, of_replicas)  # it speaks to them
+        self._switches = switches
         if not (target.routers or any(PEER_PORT in each.ports for each in processes)):
             owner = _user_of("peer_port", of_replicas)
             processes = [
@@ -74,9 +77,16 @@ class Layout:
 
     @property
     def hosts(self) -> list[str]:
-        """The addresses and names of all its machines, if they have any."""
+        """The addresses and names of all its machines and switches, if they have any."""
         machines = range(len(self.groups)) if self.uses_addresses else ()
-        return [host for each in machines for host in (self.ip_of(each), self.name_of(each))]
+        own = (host for each in machines for host in (self.ip_of(each), self.name_of(each)))
+        return [*own, *self.switch_hosts.values()]
+
+    @cached_property
+    def switch_hosts(self) -> dict[int, str]:
+        """The address at which each switch serves gRPC, if it does."""
+        switches = sorted(self._switches) if self.target.grpc else ()
+        return {switch: str(_FIRST_SWITCH_HOST + at) for at, switch in enumerate(switches)}
 
     def ip_of(self, machine: int) -> str:
         return f"{SUBNET}.{machine + 1}"

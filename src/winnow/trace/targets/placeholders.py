@@ -33,7 +33,7 @@ PLACEHOLDERS = (
 
 # The keys of a target file whose values may hold placeholders.
 _FILLED_IN = {"command", "commands", "undo", "arguments", "prepare", "install", "logs", "env"}
-_FILLED_IN |= {"lists", "tls", "mounts", "members", "descriptors"}
+_FILLED_IN |= {"lists", "tls", "mounts", "members", "descriptors", "preloaded", "intent"}
 
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
 
@@ -95,6 +95,8 @@ def check_placeholders(text: str, keys: Keys, own: Collection[str] = ()) -> None
 
 
 def _how_to_define(name: str) -> str:
+    if name == "device_addresses":
+        return "For switches that serve gRPC, add the table [p4runtime] or [gnmi]"
     port, _, ending = name.rpartition("_")
     if port and ending in {"port", "address", "addresses"}:
         return f'For a port of your own, list "{port}" under the `ports` of a [[process]]'

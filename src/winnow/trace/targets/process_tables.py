@@ -2,11 +2,12 @@
 
 from winnow.trace.flaws import FlawError, Keys, check_choice, claim_name, suggestion
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
+from winnow.trace.targets.devices import DEVICE_ADDRESSES, check_mapping
 from winnow.trace.targets.layout import ADDRESS_PLACEHOLDERS, Layout, machine_count
 from winnow.trace.targets.placeholders import PLACEHOLDERS, placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, ChannelSpec, ProcessSpec
 from winnow.trace.targets.routers import check_routers
-from winnow.trace.targets.target import Target
+from winnow.trace.targets.target import INTENT, Target
 
 # The machines' addresses differ only in their last byte.
 MAX_MACHINES = 250
@@ -27,12 +28,14 @@ def own_placeholders(target: Target) -> list[str]:
 def _port_placeholders(layout: Layout) -> list[str]:
     ends = ("port", "address", "addresses")
     names = [f"{port}_{end}" for port in layout.channels for end in ends]
+    names += [DEVICE_ADDRESSES] if layout.target.grpc else []
     return [*names, *ADDRESS_PLACEHOLDERS] if layout.uses_addresses else names
 
 
 def check_processes(target: Target) -> None:
     """Raises FlawError unless the target's processes, ports and machines fit together."""
     check_routers(target)
+    _check_devices(target)
     if not (target.command or any(not each.on for each in target.processes)):
         raise FlawError(("command",), 'the key "command" is missing (add it, or a [[process]])')
     if min(target.machines.values(), default=1) < 1 or machine_count(target) > MAX_MACHINES:
@@ -40,7 +43,7 @@ def check_processes(target: Target) -> None:
     if len(target.processes) > MAX_PROCESSES:
         raise FlawError(("process",), f"there are more than {MAX_PROCESSES} processes")
     names = {CONTROLLER} if target.command else set()
-    ports = {"openflow", "api"}
+    ports = {"openflow", "api", *(["device"] if target.grpc else [])}
     for index, process in enumerate(target.processes):
         claim_name(process.name, names, ("process", index, "name"))
         missing = "there is no {} under [machines]"
@@ -61,6 +64,22 @@ def check_processes(target: Target) -> None:
         _check_list(target.lists[name], layout, ("lists", name))
     for index, state in enumerate(target.states):
         check_choice(state.process or None, names, "there is no process {}", ("state", index))
+
+
+def _check_devices(target: Target) -> None:
+    tables = ("openflow", "routers", "p4runtime", "gnmi")
+    given = [key for key in tables if getattr(target, key) != getattr(Target(), key)]
+    if target.grpc and len(given) > 1:
+        raise FlawError((given[0],), f"[{given[0]}] does not go with [{given[1]}] (remove one)")
+    if target.p4runtime:
+        check_mapping(target.p4runtime)
+    invariants, keys = target.check.invariants, ("check", "invariants")
+    if target.gnmi and "one-master" in invariants:
+        raise FlawError(keys, 'gNMI devices have no master (remove "one-master")')
+    if target.gnmi and not {*placeholders_in(target.gnmi.intent)} <= {"here", "state_dir"}:
+        raise FlawError(("gnmi", "intent"), "the file must be in {here} or {state_dir}")
+    if INTENT in invariants and not (target.gnmi and target.gnmi.intent):
+        raise FlawError(keys, '"intent" has no file to go by (name one in `intent` under [gnmi])')
 
 
 def _check_channel(channel: ChannelSpec, keys: Keys) -> None:

@@ -16,6 +16,7 @@ from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.devices import DEVICE_ADDRESSES, GnmiSpec, P4RuntimeSpec
 from winnow.trace.targets.placeholders import placeholders_in
 from winnow.trace.targets.processes import (
     ChannelSpec,
@@ -29,7 +30,8 @@ from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 # In the order in which they are reported, when several are violated at once.
 DEFAULT_INVARIANTS = ("crash", "exception", "one-master", "loop", "isolation", "blackhole")
 HITLESS = "hitless"
-INVARIANTS = (*DEFAULT_INVARIANTS, HITLESS)
+INTENT = "intent"
+INVARIANTS = (*DEFAULT_INVARIANTS, HITLESS, INTENT)
 NEVER = "never"  # the invariant that a line breaks if it matches a pattern under that key
 # These are watched all the time, and one sighting is a violation, whatever faults are in force.
 AT_ONCE = ("crash", "exception", NEVER)
@@ -154,6 +156,8 @@ class Settings(Struct, frozen=True):
     project: str = ""  # what its bugs and builds belong to, whatever it is called; see projects.py
     # How many cores each of its runs gets on a farm.
     cores: Annotated[int, limited("is not between 1 and 64", ge=1, le=64)] = 1
+    p4runtime: P4RuntimeSpec | UnsetType = UNSET
+    gnmi: GnmiSpec | UnsetType = UNSET
 
 
 JudgeName = Literal["recorded", "own", "named"]
@@ -224,7 +228,17 @@ class Target(Settings, frozen=True):
     @property
     def protocol(self) -> Southbound:
         """What its replicas speak with the switches."""
-        return PROTOCOLS["openflow"]
+        return PROTOCOLS["p4runtime" if self.p4runtime else "gnmi" if self.gnmi else "openflow"]
+
+    @property
+    def grpc(self) -> P4RuntimeSpec | GnmiSpec | None:
+        """The table that has the switches serve gRPC, if there is one. The replicas then call."""
+        return self.p4runtime or self.gnmi or None
+
+    @property
+    def way_to_switches(self) -> str:
+        """The placeholder that a controller needs in order to meet the switches."""
+        return DEVICE_ADDRESSES if self.grpc else "openflow_port"
 
     @property
     def filed_under(self) -> str:

@@ -31,6 +31,7 @@ from winnow.trace.targets.reach import check_traffic
 from winnow.trace.targets.routers import with_defaults_of_routers
 from winnow.trace.targets.target import (
     HITLESS,
+    INTENT,
     INVARIANTS,
     MAX_NESTED_JUDGES,
     Bundle,
@@ -196,7 +197,10 @@ def uses_own_keys(target: Target) -> bool:
     It does if the target file turns TLS on without naming keys, or refers to {tls_cert}, {tls_key}
     or {tls_ca}.
     """
-    settings = (target.openflow.tls, *(each.tls for each in Layout(target).channels.values()))
+    settings = (
+        (target.grpc or target.openflow).tls,
+        *(each.tls for each in Layout(target).channels.values()),
+    )
     texts = (text for _, text in texts_with_placeholders(target))
     return True in settings or any("{tls_" in text for text in texts)
 
@@ -220,6 +224,11 @@ def _target_of(document: _Document, path: Path) -> Target:
     invariants = document.check.invariants
     if document.check.outage_s and HITLESS not in invariants:
         invariants += (HITLESS,)
+    if document.gnmi and invariants == records.DEFAULT_INVARIANTS:
+        # Plain routing has no master, and knows no tenants.
+        invariants = tuple(each for each in invariants if each not in ("one-master", "isolation"))
+    if document.gnmi and document.gnmi.intent and INTENT not in invariants:
+        invariants += (INTENT,)
     settings["check"] = structs.replace(document.check, declared=declared, invariants=invariants)
     settings |= {f"fuzz_{key}": value for key, value in structs.asdict(document.fuzz).items()}
     states = [structs.replace(state, process=each.name) for each in tables for state in each.state]

@@ -28,6 +28,7 @@ def check_upgrade(old: Target, target: Target) -> None:
         "replicas and machines": before.groups != after.groups,
         "processes": _places_of(before) != _places_of(after),
         "ports": (before.channels, old.openflow) != (after.channels, target.openflow),
+        "switches": (old.p4runtime, old.gnmi) != (target.p4runtime, target.gnmi),
     }
     if old.upgrade_from or old.judge:
         raise FlawError((), "the old build holds yet another build")

@@ -1,0 +1,97 @@
+# P4Runtime and gNMI
+
+The sections down to "The second version" are about a first version, with one fixed pipeline, on a line of work that was never released.
+
+## The problem
+
+Winnow's switches spoke only OpenFlow, and new controllers for programmable switches speak P4Runtime. Such a controller could not even start: it calls its switches, where an OpenFlow switch calls the controller.
+The aim was that the search, the fuzzer and the farm should work on it as they are.
+
+## What was chosen
+
+These choices were made by reasoning, unless a number is given.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where gRPC ends | A `grpcio` server behind Winnow's HTTP/2 proxy; or `h2` in Winnow's own loop | `h2`. `grpcio` has threads and timers in real time, which the timekeeper cannot see, and a switch must have answered before the loop asks whether the controller is idle |
+| What an event's bytes are | HTTP/2 frames with a label, as between processes; or the protobuf behind a head of our own | The head. Some thirty modules ask `type_of(data)` with no label and no target at hand. A table indexed by the first two bytes now answers for both protocols, and imports no protobuf |
+| Types' names | gRPC's methods; or names like OpenFlow's | The second. One method, StreamChannel, carries claims, grants and packets. `PACKET_IN`, `PACKET_OUT`, `PORT_STATUS` and `ERROR` mean the same in both protocols, so they share their names |
+| The switch | Translate into FLOW_MODs; interpret any compiled P4 program; or one fixed pipeline | A fixed pipeline, on the OpenFlow switch's lookup tables. A translation would have shown users entries that they never wrote. An interpreter needs a P4 compiler to be tested, and neither Debian 12 nor conda-forge had one here. For the same reason no `.p4` source is shipped |
+| Ids in the P4Info | The controller's, bound by name; or fixed | Fixed. A message can then be put into words without the pipeline that was set a million events earlier |
+| Where a switch listens | A port for each switch and replica; or a loopback address for each switch | Addresses. With ports, a run of 400 switches would reserve 1,200 of a machine's 17,000 |
+| A backup's request | Call every arbitration a claim; or ask the switch whether the id would win | Ask. Replay takes the first claim after a fault for the winner of the election, and a backup sends the very same message with a lower id |
+| `drop` | Lose the message; or reset the connection | Packets are lost, as in a real switch's queue. For anything else the connection is reset, since no client has to survive a silently lost Write. The fuzzer has `channel-reset` for that already, and knows not to move a host meanwhile, so it drops no P4Runtime message |
+
+## The controller calls, so two rules change
+
+- **A replica that calls no switch is healthy.** With OpenFlow, a replica without connections is no part of the majority. Here that would leave every controller unjudged whose standbys do not call.
+- **`grace` begins when the controller calls again.** gRPC waits 1 s after a refused call, and then 1.6 times as long each time. After an outage of 20 s, a correct controller can be 12 s from its next call. The wait for half-open connections already had this shape, and now covers both. One that never calls again is still blamed, after `startup` plus the length of the outage, or plus 144 s if that is less.
+
+## What went wrong
+
+- **The official package `p4runtime` cannot be imported.** Versions 1.5.0 and 1.6.0 were generated by a `protoc` older than 3.19, which protobuf 7 rejects. finsy has its own copy, but needs a protobuf below 7. Winnow now reads the serialized descriptors out of the installed files, with the versions pinned. That takes 0.12 s, and only a P4Runtime run pays it. The price is `grpcio`, 18 MB, which both packages require and only the tests use.
+- **finsy knows two refusals by their words**, and not by their codes: an election id in use, and a missing pipeline. The switch uses the words that finsy expects of real ones.
+- **finsy sets no pipeline unless it is given a device config**, even an empty one. The guide says so.
+- **finsy 0.30.0 never emits `PORT_UP` or `PORT_DOWN`**, since it starts its listener without the switch. The fuzzer showed that with the second input of one of its first two runs, as a blackhole in the sample with all its bugs off. The sample works around it.
+- **At first any new connection began `grace`.** The test of a long outage then failed: its client calls gNMI on a connection of its own, which had come back before the one for P4Runtime. Now every kind of stream that the replica uses must be back.
+- **finsy waits for ever if a switch loses power during its handshake**, since it has no keepalive and no timeout for gNMI's first values. The fuzzer found that with the bugs off, in one of 16 runs on three topologies. The alarm was right, and the sample now limits the handshake.
+- **A switch could not listen again after a quick reboot**, once in those 16 runs. The other 14 were clean, with 25,637 inputs. The likely cause is that the process which makes a network's sockets had not yet closed its copy of the old one. A listener is now shut down before it is closed. A test that keeps such a copy gave the same error without that.
+- **The first planted `lost-wakeup` was no race.** One switch's failure fired it, because its neighbours' reports arrive one by one. The sample now batches for 20 ms, so it takes a second change.
+- **A batch of 3,000 updates that all failed got no answer within 20 s**, as an independent check found. The error's details go into a trailer, and hpack's Huffman coding takes quadratic time. Headers are now sent plain.
+
+## Other clients
+
+Besides finsy and plain `grpcio`, which the tests use, a controller on Node's `grpc-js` and Go's `grpcurl` were tried once. Both arbitrated, read 3,000 entries and got the details of a failed batch, and `grpcurl` subscribed to the ports.
+That run shared its two cores with a farm, and ended with no verdict because Node seemed to spin. It was not repeated on quiet cores.
+
+## The search, and two strong faults
+
+The search worked unchanged, but a race with an unanswered write is a few milliseconds wide. The news is often delivered before the write is sent, and only read after it, so no recorded ordering shows the race.
+`replay/rewrites/writes.py` therefore offers two strong faults, for P4Runtime only. One holds the writes of a change while the next change comes. The other drops the write that a broken connection may have lost.
+
+`python -m bench.found collect DIR --subjects petrel --seeds 51001-51032` gave 22 failures in 110 s, with one bug on in each run. The first 16, of 12 to 1,781 inputs, were searched all at once on 32 cores of an AMD EPYC, without and with the strong faults in turn, three times each:
+`minimize DIR --places 1-16 --cores-each 2 --audits-per-core 2 --quick --options='--max-seconds 100'`.
+Here a result is good if it is certified, has a dozen events at most, comes back in 9 of 10 replays that skip idle time, and never on the correct build. That audit is lighter than the usual 18 of 20 in real time, and the search has a third of the usual time.
+
+| | Without | With |
+|---|---|---|
+| Good results, of 16 | 8, 8, 9 | 8, 7, 9 |
+| Of those, results that repeat their events | 1, 3, 1 | 2, 1, 1 |
+| `hopeful-cache`, seeds 51001, 51010 and 51022 | 60 to 74 s; 3 or 4 events | 50 to 63 s; 2 or 3 events |
+| `lost-wakeup`, seeds 51006 and 51024 | 45 to 84 s; 4 of 6 good | 35 to 37 s; 6 of 6 good |
+| `hopeful-cache`, seed 51004 | 2 of 3 good | **0 of 3 good** |
+| Seeds 51007, 51012, 51014, 51015, 51016 and 51019, of 464 to 1,781 inputs | none good in 100 s | none good in 100 s |
+
+So they gave no more good results there, and were at first left out. Why 51004 got worse, and how long the last six need, was not looked into.
+
+A night changed that choice. It ran on a farm with two sandboxed workers, all on two cores, with all bugs on, and each of its six runs failed. One failure of only three inputs had no result after 119 replays.
+Another got a result that is played up to 18 times, for which `winnow fixed` planned 102 replays, and that check was stopped after eight. Two of the night's failures were then searched once each way, on one core for 130 s at most:
+
+| Seed, and inputs | Without | With |
+|---|---|---|
+| 51203, 3 | no hit in 8 replays | certified by 5 of 5, with no repeats |
+| 51204, 37 | no hit in 10 replays | certified by 5 of 5, with no repeats |
+
+Both results hold the writes. The strong faults seem to matter where a replay has one core, as on a worker, but two failures are little evidence.
+
+`winnow fixed` planned about as many replays for the first of these results, though each is far shorter. It too was stopped, after 25 of them on crowded cores, so no verdict of `fixed` has been seen for Petrel.
+
+## The second version
+
+The first could only run controllers that were written for Winnow's own program, and no user has one of those.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Whose P4Info | A file that the target names; or the one that the controller sets | The controller's. A file could differ from what the controller really sends, and a new build brings a new one. The target names a file only for switches that boot with their program |
+| What a table does | Interpret bmv2's JSON; or a mapping in the target | A mapping. The JSON exists for one architecture only, and there was still no compiler to test an interpreter with. The price is that a false mapping gives false verdicts |
+| What is not mapped | Refuse it; ignore it; or store it and give no verdict | The third. To ignore it blames a correct controller for a table that Winnow does not apply. The doubt is raised when such an entry is written, not when a frame meets it, since a P4Info does not say which frames meet a table |
+| A message's words, now that ids are not fixed | Hand the pipeline to every page and listing; or store the words in the event | In the event. No page needs protobuf or the pipeline, and a write that was lost is still spelled out. Each entry is parsed once for both uses, through a cache |
+| What a manager intends | A function of the user's; a log pattern; or a file of gNMI replaces | A file. The comparison is then Set's own code, run on a copy, so defaults and keys cannot differ between the two. A file that is missing or wrong gives no verdict |
+| A gNMI device's reboot | Lose the configuration; or keep it | Keep it, as real devices do, or every manager that relies on that would be blamed |
+| The packages | Always installed, as at first; or an extra | An extra, since they bring `grpcio`, which an OpenFlow user has no use for |
+
+Wrong guesses:
+
+- **A pipeline is more than its tables.** The first real program that was read, finsy's `hello.p4`, floods ARP in its `apply` block, and its P4Info has no trace of that or of `default_action = drop`. Hence `first` and `defaults`, and no verdict while a default is unknown. All 17 P4Infos in finsy's repository are accepted.
+- **A static route at first lowered the TTL.** A loop was then reported as a blackhole with a path of 64 hops. The devices now leave the TTL alone.
+- **`forward` no longer drops a frame at its ingress port.** That is OpenFlow's rule, and not P4's. The trigger of `lost-wakeup` became a loop.

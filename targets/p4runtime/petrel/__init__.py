@@ -1,0 +1,1 @@
+"""Petrel, a small replicated P4Runtime controller. See README.md."""
