@@ -27,6 +27,7 @@ from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.runtime import expiry, service
 from winnow.farm.runtime.accepting import Acceptor
 from winnow.farm.runtime.tasks import keep_running
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
@@ -69,10 +70,16 @@ class _Server(uvicorn.Server):
         new_protocol = partial(GuardedProtocol, self.config, self.server_state, {})
         acceptor = Acceptor(self._listener, new_protocol, self.config.ssl)
         try:
-            await keep_running(super().main_loop(), acceptor.run())
+            await keep_running(self._keep_the_date(), acceptor.run())
         finally:
             for connection in [*self.server_state.connections]:
                 connection.transport.abort()
+
+    async def _keep_the_date(self) -> None:
+        """All that uvicorn's own loop would do for us, for which it wakes ten times a second."""
+        while True:
+            await self.on_tick(0)
+            await next_tick(1)
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
@@ -87,6 +94,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         coordinator.configured_names = tuple(each.name for each in config.coordinators)
         coordinator.catalog.load_checkpoint = partial(load_checkpoint, storage)
         coordinator.plan_in_threads()
+        coordinator.idle_for = next_tick
         sys.setswitchinterval(SWITCH_THREADS_EVERY_S)
         app = make_app(
             coordinator,

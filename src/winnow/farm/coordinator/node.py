@@ -11,7 +11,7 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Collection, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
@@ -97,6 +97,7 @@ class Coordinator:
         self.session = session
         self.configured_names: tuple[str, ...] = ()  # of all the farm's coordinators, for display
         self.team_weights: dict[str, float] = {}  # which the list of tokens keeps up to date
+        self.idle_for: Callable[[float], Awaitable[None]] = asyncio.sleep  # while it has no job
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.backlog = Backlog()
@@ -199,7 +200,10 @@ class Coordinator:
                 with _costing_only("the queue of jobs"):
                     self._take_jobs()
                     self._night_duties.lease_workers()
-                await asyncio.sleep(self._tick_s)
+                await self._pause(self._tick_s)
+
+    async def _pause(self, seconds: float) -> None:
+        await (asyncio.sleep if self.dispatcher.scheduler.claims else self.idle_for)(seconds)
 
     async def _keep_answering(self) -> None:
         while True:
@@ -237,7 +241,7 @@ class Coordinator:
                     self._publish(messages.ROLL, self.session.encode())
             self._announce(bulletin)
             self._act()
-            await asyncio.sleep(self._tick_s)
+            await self._pause(self._tick_s)
 
     def _announce(self, bulletin: Bulletin) -> None:
         if bulletin.standing == "resigned" or self.is_current:
@@ -267,7 +271,7 @@ class Coordinator:
 
     async def _keep_nights_going(self) -> None:
         while True:
-            await asyncio.sleep(TEND_EVERY_S)
+            await self._pause(TEND_EVERY_S)
             scheduler = self.dispatcher.scheduler
             with _costing_only("the nights' share of the workers"):
                 scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)

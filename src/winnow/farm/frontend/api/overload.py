@@ -8,7 +8,9 @@ import asyncio
 import collections
 import time
 
-TICK_S = 0.05
+from winnow.farm.runtime.ticks import until_next_tick_s
+
+TICK_S = 0.1
 # A coordinator is overloaded if its loop has lost this much time, in delays that a user would
 # notice, within the window. The window outlasts the wait for the stores and their next reports.
 WINDOW_S = 4.0
@@ -25,8 +27,9 @@ class OverloadWatch:
 
     async def run(self) -> None:
         while True:
-            self._due_s = time.monotonic() + TICK_S
-            await asyncio.sleep(TICK_S)
+            pause_s = until_next_tick_s(TICK_S)
+            self._due_s = time.monotonic() + pause_s
+            await asyncio.sleep(pause_s)
             if (now_s := time.monotonic()) - self._due_s > LEAST_DELAY_S:
                 self._delays.append((now_s, now_s - self._due_s))
 

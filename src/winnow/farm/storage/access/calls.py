@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
 from winnow.farm.runtime.tasks import AnyCoroutine, never_ending
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.interface import StoreError, UnavailableError, UnknownOutcomeError
 from winnow.farm.storage.access.members import HeardMembers, Members
 from winnow.farm.storage.access.websockets import OVER_WEBSOCKETS, WebSocketPool
@@ -205,6 +206,7 @@ class Caller:
         self.declared_sole: tuple[str, ...] = ()  # `winnow stores` passes on the operator's word
         self._heard = HeardMembers(access)
         self._last_heard = Members()
+        self._serving: set[StoreAddress] = set()  # as of their last reports
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=trust),
@@ -233,7 +235,7 @@ class Caller:
                 for name in {store.name for store in self.members.stores} - names:
                     names.add(name)
                     tasks.create_task(never_ending(duty(name)))
-                await asyncio.sleep(0.25)
+                await next_tick(0.5)
 
     async def ask(
         self, store: StoreAddress, path: str, body: object, kind: type[Answered], within_s: float
@@ -255,13 +257,28 @@ class Caller:
         """
         told = self.members if self.is_a_store else Members(sole=self.declared_sole)
         try:
-            report = await self.ask(store, "report", told, Report, REPORT_S)
-        except StoreError:
+            async with asyncio.timeout(REPORT_S):
+                report = await self._ask_for_a_report(store, told)
+        except (StoreError, TimeoutError):
             return None
         if report.protocol != PROTOCOL:
             return Report(store.name, "waiting", OTHER_RELEASE, report.free_bytes, is_unread=True)
         self.learn(report.members)
         return report if report.identity == self._in_place_of(store).identity else None
+
+    async def _ask_for_a_report(self, store: StoreAddress, told: Members) -> Report:
+        """Any machine answers over HTTP. Only the listed one, of this protocol, takes a WebSocket,
+        which costs far less. So that is used for as long as the store serves.
+        """
+        report = None
+        if store in self._serving:
+            self._serving.remove(store)
+            with contextlib.suppress(StoreError):
+                report = await self.ask(store, "status", told, Report, REPORT_S)
+        report = report or await self.ask(store, "report", told, Report, REPORT_S)
+        if report.is_serving and (report.identity, report.protocol) == (store.identity, PROTOCOL):
+            self._serving.add(store)
+        return report
 
     def _in_place_of(self, store: StoreAddress) -> StoreAddress:
         return next((each for each in self.members.stores if each.name == store.name), store)

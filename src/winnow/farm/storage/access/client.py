@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from winnow.farm.config import Access
 from winnow.farm.runtime.tasks import keep_running, start_watched, stop
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.bus import StoreBus
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.access.interface import Health, StoreError, UnavailableError
@@ -20,7 +21,7 @@ from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
 
 # The stores replace a silent leader within a few seconds, but may need a second try.
 ELECTION_S = 12.0
-TRY_THE_BLOBS_EVERY_S = 0.5
+TRY_THE_BLOBS_EVERY_S = 1.0
 
 
 class ReplicatedStorage:
@@ -55,7 +56,7 @@ class ReplicatedStorage:
             except StoreError as error:
                 is_explained = was_explained or self.monitor.health().refusal
                 self._lack_of_blobs = None if is_explained else str(error)
-            await asyncio.sleep(TRY_THE_BLOBS_EVERY_S)
+            await next_tick(TRY_THE_BLOBS_EVERY_S)
 
     async def bases(self) -> list[int]:
         # They change only with a restore, and that ends every client of the ledger.

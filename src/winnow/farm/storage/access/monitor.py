@@ -19,6 +19,7 @@ from typing import NamedTuple, NoReturn
 
 from winnow.farm.config import COPIES, Access
 from winnow.farm.runtime.tasks import keep_running
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Head, Report, Write
 from winnow.farm.storage.access.clock import FarmClock
 from winnow.farm.storage.access.interface import Health, StoreHealth, UnavailableError
@@ -173,7 +174,7 @@ class StoreMonitor:
                 self._asked_at_s[name] = time.monotonic()
             pause_s = ASK_THE_SERVING_EVERY_S if report and report.is_serving else ASK_EVERY_S
             is_voter = store in self._caller.access.voters
-            await asyncio.sleep(pause_s if is_voter else ASK_OTHERS_EVERY_S)
+            await next_tick(pause_s if is_voter else ASK_OTHERS_EVERY_S)
 
     async def _keep_saving(self) -> None:
         """Keeps the furthest version of the replicated log that has been seen in a file on this
@@ -184,7 +185,7 @@ class StoreMonitor:
         """
         saved = self._as_text()
         while True:
-            await asyncio.sleep(ASK_EVERY_S)
+            await next_tick(ASK_EVERY_S)
             if (text := self._as_text()) != saved:
                 try:
                     await asyncio.to_thread(self._save, text)

@@ -1,4 +1,4 @@
-"""Calls over WebSockets, for the orders and heartbeats that the stores exchange all the time.
+"""Calls over WebSockets, for the orders, heartbeats and reports that nodes exchange all the time.
 
 A message costs a fraction of the CPU of an HTTP request (see journal/cheaper-small-requests.md).
 Otherwise a WebSocket is used just as a kept-alive HTTP connection is: it carries one call at a
@@ -17,7 +17,7 @@ from aiohttp import WSMsgType
 from winnow.farm.storage.access.interface import UnavailableError
 
 # The paths that are called in this way. Their calls must be safe to repeat.
-OVER_WEBSOCKETS = ("order", "hello")
+OVER_WEBSOCKETS = ("order", "hello", "status")
 
 Connection = aiohttp.ClientWebSocketResponse
 

@@ -107,8 +107,16 @@ class BlobFolder:
 
     def look_for_outside_changes(self) -> None:
         """Adds to `losses` if anyone but this store has added or removed a file. It blocks."""
-        for folder in self._folders.values():
-            folder.look()
+        for name in self._folders_in_use():
+            self._folders[name].look()
+
+    def _folders_in_use(self) -> Sequence[str]:
+        """Leaves out those that are not there, and were not at the last look either. It blocks."""
+        try:
+            present = set(os.listdir(self._root))  # noqa: PTH208
+        except OSError:
+            return FOLDERS
+        return [name for name in FOLDERS if name in present or not self._folders[name].is_absent]
 
     async def keep_trying_to_write(self) -> None:
         """A disk with free bytes may still be read-only or out of inodes, which `stock` tells."""
@@ -362,7 +370,7 @@ class BlobFolder:
 
     def _revisions(self) -> dict[str, int]:
         found: dict[str, int] = {}
-        for name in FOLDERS:
+        for name in self._folders_in_use():
             with contextlib.suppress(OSError):
                 changed_ns, now_ns = self._folders[name].path.stat().st_ctime_ns, time.time_ns()
                 # Two changes within one tick of the disk's clock have the same time. So a folder

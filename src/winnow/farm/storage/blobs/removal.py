@@ -15,6 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.placement import RepairPlan
 from winnow.farm.storage.blobs.remote import CallFailedError, Deletion, RemoteStore
@@ -22,7 +23,7 @@ from winnow.farm.storage.blobs.sealed import Key
 
 # The most tombstones of one prefix that are acted on at once, since they must fit in a request.
 DELETIONS_AT_ONCE = 5000
-LOOK_EVERY_S = 0.2
+LOOK_EVERY_S = 0.5
 
 
 class Remover:
@@ -35,7 +36,7 @@ class Remover:
     async def keep_removing(self) -> None:
         while True:
             await self.remove_planned()
-            await asyncio.sleep(LOOK_EVERY_S)
+            await next_tick(LOOK_EVERY_S)
 
     async def remove_planned(self) -> None:
         while self.plans:

@@ -20,6 +20,7 @@ from collections.abc import Mapping, Sequence
 
 from winnow.farm.config import COPIES
 from winnow.farm.runtime.tasks import keep_running
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.interface import DamagedError, StoreError
 from winnow.farm.storage.blobs.client import StoredBlobs
 from winnow.farm.storage.blobs.fetching import Fetcher
@@ -144,7 +145,7 @@ class Repairer:
         """
         while True:
             before = self.uploads
-            await asyncio.sleep(PASS_EVERY_S)
+            await next_tick(PASS_EVERY_S)
             is_busy = self.uploads - before > BUSY_UPLOADS_PER_S * PASS_EVERY_S
             is_due = time.monotonic() >= until_s + PUT_OFF_FOR_S * (is_busy and self._is_whole)
             if is_due or self._has_new_damage or self._zones() != self.zones:
@@ -191,7 +192,7 @@ class Repairer:
         """While a pass waits for a slow store, fetches what the other stores list."""
         fetcher = Fetcher(self._folder, self._stores)  # the pass may be using all its own slots
         while True:
-            await asyncio.sleep(PASS_EVERY_S)
+            await next_tick(PASS_EVERY_S)
             slow = self._lister.slow_stores()
             slow |= self._fetcher.awaited_since(time.monotonic() - FETCH_FOR_S)
             if not slow or self._own in slow:
@@ -277,12 +278,16 @@ class Repairer:
         # The order is random, so that a store that restarts often still gets to every folder. It is
         # the same in each round, so that no folder has to wait for longer than one round.
         folders = random.sample(FOLDERS, len(FOLDERS))
+        owed_s = 0.0  # short rests are taken together, since each waking has its cost
         while True:
             for prefix in folders:
                 cost_s = await self._folder.scrub(prefix)
                 rest_s = max(SCRUB_EVERY_S / len(FOLDERS), cost_s / SCRUB_SHARE)
                 # The first round takes half of the time, since the store is not whole before it.
-                await asyncio.sleep(rest_s if self._has_scrubbed else cost_s)
+                owed_s += rest_s if self._has_scrubbed else cost_s
+                pause_s = owed_s if owed_s >= SCRUB_EVERY_S / 10 or not self._has_scrubbed else 0.0
+                owed_s -= pause_s
+                await asyncio.sleep(pause_s)
             self._has_scrubbed = True
 
     async def _retry_unusable(self) -> None:
@@ -296,7 +301,7 @@ class Repairer:
         """Notices vanished files at once, since the rest between comparisons can be long."""
         while True:
             await asyncio.to_thread(self._folder.look_for_outside_changes)
-            await asyncio.sleep(WATCH_EVERY_S)
+            await next_tick(WATCH_EVERY_S)
 
     async def _ask_all(self) -> dict[str, Stock]:
         stocks = {}

@@ -5,6 +5,7 @@ that time after each change of its own. So if it ever finds another time, files 
 """
 
 import contextlib
+import errno
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,6 +22,11 @@ class WatchedFolder:
     def exists(self) -> bool:
         """Whether it was there at the last look."""
         return isinstance(self._expected, tuple)
+
+    @property
+    def is_absent(self) -> bool:
+        """Whether it was missing at the last look, with no other error."""
+        return self._expected == errno.ENOENT
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:

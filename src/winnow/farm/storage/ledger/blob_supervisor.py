@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.config import Access
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.blobs.folder import BlobFolder
 from winnow.farm.storage.blobs.handover import announce_the_end, hand_over
@@ -134,7 +135,7 @@ class BlobSupervisor:
         """
         silent_s, has_answered, work = 0.0, False, work_of(process.pid)
         while process.returncode is None and silent_s < STUCK_S and may_run():
-            await asyncio.sleep(ASK_EVERY_S)
+            await next_tick(ASK_EVERY_S)
             has_answered |= self.stock is not None
             before, work = work, [] if has_answered else work_of(process.pid)
             is_well = self.stock is not None if has_answered else work != before
@@ -154,4 +155,4 @@ class BlobSupervisor:
                 is_counting = self.stock is not None and self.stock.lacking and self.complaint()
                 if self.complaint() != before and not is_counting:
                     logger.info("%s", self.complaint() or "it has all its blobs")
-                await asyncio.sleep(ASK_EVERY_S / 5 if self.complaint() else ASK_EVERY_S)
+                await next_tick(ASK_EVERY_S / 5 if self.complaint() else ASK_EVERY_S)

@@ -14,6 +14,7 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import StoreConfig
 from winnow.farm.runtime.tasks import never_ending
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.storage.access.calls import Caller
 from winnow.farm.storage.ledger import server
@@ -63,7 +64,7 @@ class BusServer:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(0.05)
+            await next_tick(0.05 if self._place.is_a_voter else PROBE_EVERY_S)
             # A machine that was replaced never becomes sure, so it cannot disturb its successor.
             if not (self._greeter.is_sure and self._place.is_a_voter):
                 continue
@@ -101,7 +102,7 @@ class BusServer:
             ):
                 with contextlib.suppress(nats.errors.Error):
                     await clients["bus"].publish(BEACON)
-            await asyncio.sleep(BEACON_EVERY_S)
+            await next_tick(BEACON_EVERY_S)
 
     async def _keep_probing(self, account: str, client: Client) -> None:
         await client.subscribe(PROBE, cb=partial(self._on_probe, account))
@@ -109,7 +110,7 @@ class BusServer:
             with contextlib.suppress(nats.errors.Error):
                 probe = self._routes.probe(time.monotonic())
                 await client.publish(PROBE, msgspec.msgpack.encode(probe))
-            await asyncio.sleep(PROBE_EVERY_S if self.complaint() else PROBE_WHILE_WELL_EVERY_S)
+            await next_tick(PROBE_EVERY_S if self.complaint() else PROBE_WHILE_WELL_EVERY_S)
 
     async def _on_probe(self, account: str, message: Msg) -> None:
         probe = msgspec.msgpack.decode(message.data, type=Probe)
@@ -124,7 +125,7 @@ class BusServer:
         silent_s = lacking_s = 0
         while True:
             echoed_at_s = self._echoed_at_s
-            await asyncio.sleep(1)
+            await next_tick(1)
             if self._place.objection:
                 raise _RestartError(self._place.objection)
             silent_s = silent_s + 1 if echoed_at_s == self._echoed_at_s else 0

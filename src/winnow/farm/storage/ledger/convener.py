@@ -1,11 +1,11 @@
 """Decides when this store should start a new epoch, and with which others."""
 
-import asyncio
 import logging
 import time
 from collections.abc import Mapping
 from functools import partial
 
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.members import Members
@@ -21,7 +21,7 @@ from winnow.farm.storage.ledger.quorum import (
     sure_among,
     why_not_admitted,
 )
-from winnow.farm.storage.ledger.voter import LOOK_EVERY_S, Voter
+from winnow.farm.storage.ledger.voter import LOOK_EVERY_S, LOOK_WHILE_WELL_EVERY_S, Voter
 
 # A leader that is in touch with a quorum is given this long to commit something.
 STALL_S = 8.0
@@ -37,7 +37,8 @@ logger = logging.getLogger(__name__)
 async def keep_convening(voter: Voter, place: StorePlace, caller: Caller) -> None:
     wanted_since_s, has_failed = None, False
     while True:
-        await asyncio.sleep(LOOK_EVERY_S)
+        is_well = voter.role is not None and voter.role.is_confirmed
+        await next_tick(LOOK_WHILE_WELL_EVERY_S if is_well else LOOK_EVERY_S)
         has_failed = has_failed and not (voter.role and voter.role.is_confirmed)
         names, patience_s = await _wanted_epoch(voter, place, caller)
         wanted_since_s = (wanted_since_s or time.monotonic()) if names else None

@@ -18,6 +18,7 @@ A ledger may have many gigabytes, so whatever reads or writes all of it runs in 
 import asyncio
 import contextlib
 import errno
+import fnmatch
 import hashlib
 import logging
 import os
@@ -402,7 +403,7 @@ class Copy:
 
     def set_aside_names(self) -> list[str]:
         with contextlib.suppress(OSError):
-            return sorted(path.name for path in self.path.parent.glob("set-aside-*.sqlite"))
+            return sorted(fnmatch.filter(os.listdir(self.path.parent), "set-aside-*.sqlite"))  # noqa: PTH208
         return []
 
     def _insert(self, rows: Sequence[Row]) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Epoch, Head, Report
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, check
 from winnow.farm.storage.ledger.watchdog import in_a_thread, pulse
@@ -104,7 +105,8 @@ class Disk:
                     raise DiskChangedError("its disk was replaced")
                 if held is not None and (found is None or found.version < held.version):
                     raise DiskChangedError("its disk has gone back in time")
-                await asyncio.sleep(max(SCRUB_EVERY_S, cpu_s / SCRUB_SHARE))
+                await asyncio.sleep(max(cpu_s / SCRUB_SHARE - SCRUB_EVERY_S, 0))
+                await next_tick(SCRUB_EVERY_S)
         finally:
             self._used_at_s = time.monotonic()
 
@@ -142,5 +144,7 @@ class Disk:
 
 
 def free_bytes(folder: Path) -> int:
+    with contextlib.suppress(OSError):
+        return shutil.disk_usage(folder).free
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     return shutil.disk_usage(folder).free

@@ -1,6 +1,5 @@
 """What the leader of an epoch sends the other stores, and what they do with it (see leader.py)."""
 
-import asyncio
 import hashlib
 import math
 import time
@@ -9,12 +8,14 @@ from collections.abc import Sequence
 import msgspec
 from msgspec import Struct, structs
 
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Batch, Caller, Epoch, LedgerCall, Read, Reply, Write
 from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError
 from winnow.farm.storage.ledger.copy import Copy
 from winnow.farm.storage.ledger.greeter import Greeter
 from winnow.farm.storage.ledger.watchdog import pulse
 
+LOOK_EVERY_S = 0.25
 COMMIT_S = 4.0
 CONFIRMED_FOR_S = 3.0
 # How long a call that the leader did not answer is held against it.
@@ -95,7 +96,7 @@ class Follower:
         try:
             while self._failure is None:
                 pulse()
-                await asyncio.sleep(0.1)
+                await next_tick(LOOK_EVERY_S)
             raise self._failure
         finally:
             self._has_ended = True

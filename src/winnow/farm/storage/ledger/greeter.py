@@ -4,19 +4,19 @@ A store is *sure* from the moment at which it has caught up, until it stops or f
 have gone back in time (see witnesses.py). That outlasts any epoch, and any failed try to start one.
 """
 
-import asyncio
 import threading
 import time
 
 from msgspec import Struct
 
 from winnow.farm.config import StoreAddress
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Epoch
 from winnow.farm.storage.access.interface import StoreError, UnavailableError
 from winnow.farm.storage.ledger.witnesses import Greeting, WentBackError, Witnesses
 
 # Each of two stores greets the other this often, and is answered in kind.
-GREET_EVERY_S = 0.4
+GREET_EVERY_S = 0.5
 MEETING_EVERY_S = 0.05  # while two that answer each other are not yet in touch
 HEARD_WITHIN_S = 1.5
 TICK_S = 0.25
@@ -104,7 +104,7 @@ class Greeter:
                     await self._greet(peer)
                 if not self.is_sure or name in _recent(self._answered_at_s) - self.in_touch:
                     pause_s = MEETING_EVERY_S
-            await asyncio.sleep(pause_s)
+            await next_tick(pause_s)
 
     async def _greet(self, peer: StoreAddress) -> None:
         try:

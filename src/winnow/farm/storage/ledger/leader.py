@@ -29,6 +29,7 @@ from msgspec import structs
 
 from winnow.farm.config import StoreAddress
 from winnow.farm.runtime.tasks import never_ending
+from winnow.farm.runtime.ticks import until_next_tick_s
 from winnow.farm.storage.access.calls import Batch, Caller, LedgerCall, Reply
 from winnow.farm.storage.access.interface import (
     MAX_APPEND_BYTES,
@@ -183,9 +184,10 @@ class Leader:
     async def _keep_committing(self) -> None:
         while True:
             pulse()
-            await _wait(self._has_news, RETRY_S)
+            is_idle = self.is_confirmed and self._proposed is None
+            await _wait(self._has_news, until_next_tick_s(CONFIRM_EVERY_S) if is_idle else RETRY_S)
             self._decide()
-            pause_s = CONFIRM_EVERY_S if self.is_confirmed else RETRY_S
+            pause_s = CONFIRM_EVERY_S / 2 if self.is_confirmed else RETRY_S
             is_due = self._waiting or time.monotonic() - self._proposed_at_s > pause_s
             if self._proposed is None and is_due:
                 calls = self._next_calls()

@@ -10,6 +10,7 @@ import secrets
 from pathlib import Path
 
 from winnow.farm.config import StoreAddress, host_and_port
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.members import save_members, saved_members
 
@@ -65,7 +66,7 @@ class StorePlace:
             with contextlib.suppress(OSError):
                 await self.save()
             self.has_asked = True
-            await asyncio.gather(asyncio.sleep(ASK_EVERY_S), self.check_its_address())
+            await asyncio.gather(next_tick(ASK_EVERY_S), self.check_its_address())
 
     async def save(self) -> None:
         def write_if_changed() -> None:

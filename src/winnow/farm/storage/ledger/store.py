@@ -191,19 +191,26 @@ def ledger_application(
     async def give_report(_: web.Request) -> web.Response:
         return _answer(report())
 
+    async def give_status(members: Members) -> Report:
+        caller.learn(members)
+        return report()
+
     application = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
     application.router.add_post("/report", give_report)
-    application.add_routes(_routes_of(voter, place))
+    application.add_routes(_routes_of(voter, place, give_status))
     return application
 
 
-def _routes_of(voter: Voter, place: StorePlace) -> web.RouteTableDef:
+def _routes_of(
+    voter: Voter, place: StorePlace, give_status: Callable[[Members], Awaitable[Report]]
+) -> web.RouteTableDef:
     routes = web.RouteTableDef()
 
     steps: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
         "call": (LedgerCall, voter.call),
         "order": (LeaderOrder, voter.obey),
         "hello": (Hello, voter.greeter.answer),
+        "status": (Members, give_status),
         "admit": (StoreAddress, voter.admit),
         "fence": (Fence, voter.fence),
         "reserve": (Epoch, voter.reserve),

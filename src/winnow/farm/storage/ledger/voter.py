@@ -22,6 +22,7 @@ from msgspec import structs
 
 from winnow.farm.config import StoreAddress
 from winnow.farm.runtime.tasks import never_ending, start_watched, stop
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import (
     OTHER_RELEASE,
     Batch,
@@ -53,6 +54,7 @@ from winnow.farm.storage.ledger.watchdog import pulse
 from winnow.farm.storage.ledger.witnesses import WentBackError
 
 LOOK_EVERY_S = 0.2
+LOOK_WHILE_WELL_EVERY_S = 0.25
 RETURN_S = 4.0
 # After each step of starting an epoch, a store waits this long for the next before it tries to
 # return to a running epoch by itself, or lets another store start one.
@@ -298,7 +300,7 @@ class Voter:
             if not self._has_served and role.is_confirmed and self.greeter.has_met_all:
                 self._has_served = True
                 logger.info("caught up, and serving")
-            await asyncio.sleep(LOOK_EVERY_S / 2)
+            await next_tick(LOOK_WHILE_WELL_EVERY_S if self._has_served else LOOK_EVERY_S / 2)
 
     async def _return(self) -> Follower:
         """Waits until other stores are committing, and then catches up with one of them."""

@@ -29,6 +29,7 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.runtime.tasks import keep_running
+from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access import floods
 from winnow.farm.storage.access.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
 from winnow.farm.storage.access.calls import Caller, LedgerCall, Read, Reply, Write
@@ -38,6 +39,7 @@ from winnow.farm.storage.machines.keys import REVOKED_LOG, Revoked, machine_prov
 
 READ_EVERY_S = 2.0
 RETRY_S = 0.2
+CHECK_EVERY_S = 0.5
 # A store lets workers in for this long after it last read the list of revoked machines. That is
 # longer than an election, during which the list cannot be read and workers should carry on.
 LIST_LASTS_S = 30.0
@@ -110,7 +112,7 @@ class Gatekeeper:
                     for _, record in known:
                         self._revoked.read(msgspec.msgpack.decode(record, type=Write).entries)
                 self._read_s = asked_s
-                await asyncio.sleep(READ_EVERY_S)
+                await next_tick(READ_EVERY_S)
 
     async def _keep_guarding_the_bus(self) -> None:
         """Answers the logins of this store's NATS server, and disconnects revoked machines.
@@ -126,7 +128,7 @@ class Gatekeeper:
                     await client.subscribe("$SYS.REQ.USER.AUTH", cb=self._answer_login)
                     await client.subscribe(floods.SUBJECT, cb=self._bar)
                     while client.is_connected:
-                        await asyncio.sleep(RETRY_S * 2)
+                        await next_tick(CHECK_EVERY_S)
                         if self._checks_due:
                             await self._disconnect_the_unwanted(client)
                             self._checks_due -= 1
