@@ -99,6 +99,10 @@ def configure(
         str | None,
         typer.Option(metavar="HOSTS", help="Add stores to the farm that is in DIR."),
     ] = None,
+    add_coordinators: Annotated[
+        str | None,
+        typer.Option(metavar="HOSTS", help="Add coordinators to the farm that is in DIR."),
+    ] = None,
     zones: Annotated[
         str | None,
         typer.Option(metavar="HOST=ZONE,...", help="The zone of each store's machine."),
@@ -164,23 +168,23 @@ def configure(
 ) -> None:
     """Make the configuration of a farm on many machines: a file for each role, with new secrets.
 
-    Run it again on the same folder to add workers or stores, to set zones, to turn TLS on, or to
-    replace a store, the secrets or certificates.
+    Run it again on the same folder to add workers, coordinators or stores, to set zones, to turn
+    TLS on, or to replace a store, the secrets or certificates.
     """
     from winnow.farm.operate import certificates, store_list
     from winnow.farm.operate import configure as files
     from winnow.farm.operate.zones import overfull_zones
     from winnow.farm.storage.access.members import Members
 
-    changes_stores = add_stores is not None or replace_store or erased or six_voters
-    changes_stores = changes_stores or remove_store is not None
+    changes_nodes = add_stores is not None or replace_store or erased or six_voters
+    changes_nodes = changes_nodes or remove_store is not None or add_coordinators is not None
     renews = rotate_secrets or renew_certificates
-    is_new = not (changes_stores or renews or (out / files.STORE_FILE).exists())
+    is_new = not (changes_nodes or renews or (out / files.STORE_FILE).exists())
     needs_restart = renews or certificate or authority or trust_one_machine
     zone_of = {} if zones is None else _zones(zones)
     if (store_certificate is None) != (authority is None):
         raise BadInputError("--store-certificate and --authority go together")
-    if not (is_new or needs_restart or workers or changes_stores or zone_of or tls is not None):
+    if not (is_new or needs_restart or workers or changes_nodes or zone_of or tls is not None):
         raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
@@ -204,16 +208,18 @@ def configure(
             "--bucket-endpoint": bucket_endpoint,
         }
         _require_as_it_is(farm, wanted)
-    before = farm.store.access
+    before, had = farm.store.access, farm.coordinator.coordinators
     has_chosen_on_tls = not (is_new or farm.is_all_on_loopback)
     removed = None if remove_store is None else farm.remove_store(remove_store.strip())
     for replacement in replace_store or ():
         name, has_host, host = replacement.partition("=")
-        farm.replace_store(name.strip(), _host(host) if has_host else None)
+        farm.replace_store(name.strip(), host_in(host) if has_host else None)
     for name in erased or ():
         farm.note_erased(name.strip())
     if add_stores is not None:
         farm.add_stores(_hosts(add_stores))
+    if add_coordinators is not None:
+        farm.add_coordinators(_hosts(add_coordinators))
     if six_voters:
         farm.use_six_voters()
     store_list.require_few_old_machines(Members.of(farm.store.access))
@@ -257,6 +263,8 @@ def configure(
     nodes = [("store", each.name, each.host) for each in farm.store.access.stores]
     nodes += [("coordinator", each.name, each.host) for each in farm.coordinator.coordinators]
     steps = [_to_start(*node) for node in nodes] if is_new else _after_a_change(before, farm)
+    added = farm.coordinator.coordinators[len(had) :]
+    steps += [_to_start("coordinator", each.name, each.host) for each in added]
     steps += [
         f"Zone {zone} has so many of the voters that the farm would stop without it."
         for zone in overfull_zones(farm.store.access)
@@ -354,10 +362,10 @@ def bucket_config(url: str, endpoint: str | None) -> "BucketConfig":
 
 
 def _hosts(text: str) -> list[str]:
-    return [_host(part) for part in text.split(",")]
+    return [host_in(part) for part in text.split(",")]
 
 
-def _host(text: str) -> str:
+def host_in(text: str) -> str:
     host = text.strip()
     if not host or host.count(":") == 1 or any(mark in host for mark in " /@[]=,"):
         raise BadInputError(

@@ -1,4 +1,4 @@
-"""`winnow up` and `down`, which run a farm on this machine."""
+"""`winnow up` and `down`, which run a farm on this machine, and `move-store`, which grows it."""
 
 import shlex
 import signal
@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec.structs import astuple
 
-from winnow.cli.operator.configure import BucketEndpoint, BucketUrl, bucket_config
+from winnow.cli.operator.configure import BucketEndpoint, BucketUrl, bucket_config, host_in
+from winnow.cli.operator.stores import run_on_the_stores
 from winnow.cli.output import (
     CommandError,
     Status,
@@ -32,7 +33,12 @@ app = typer.Typer()
 FarmFolder = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The farm's folder.")]
 
 
-@app.command(epilog=example("winnow up --dir farm --workers 8 --detach"))
+@app.command(
+    epilog=example(
+        "winnow up --dir farm --workers 8 --detach",
+        "winnow up --dir farm --host farm.example.com --bucket s3://traces --detach",
+    )
+)
 def up(
     folder: FarmFolder,
     workers: Annotated[
@@ -45,6 +51,20 @@ def up(
     detach: Annotated[
         bool, typer.Option("--detach", help="Return once the farm is ready, and leave it running.")
     ] = False,
+    host: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Share a new farm, with TLS, at this machine's name."),
+    ] = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(metavar="ADDRESS", help="Where a shared farm listens. Default: at --host."),
+    ] = None,
+    port: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=65000, metavar="N", help="A shared farm uses N to N+33. Default: 9640."
+        ),
+    ] = None,
     bucket: BucketUrl = None,
     bucket_endpoint: BucketEndpoint = None,
 ) -> None:
@@ -55,13 +75,28 @@ def up(
     """
     import asyncio
 
-    from winnow.farm.operate.local import LocalFarm
+    from winnow.farm.operate.configure import FIRST_PORT
+    from winnow.farm.operate.local import LocalFarm, SharedAddress
     from winnow.farm.operate.readiness import NotReadyError, bring_up, require_no_other_release
 
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
+    if host is None and (listen or port):
+        raise BadInputError("--listen and --port need --host")
     farm = LocalFarm(folder)
-    farm.create_if_new(bucket=bucket_config(bucket, bucket_endpoint) if bucket else None)
+    address = None if host is None else SharedAddress(host_in(host), listen, port or FIRST_PORT)
+    new_bucket = bucket_config(bucket, bucket_endpoint) if bucket else None
+    farm.create_if_new(bucket=new_bucket, address=address)
+    serving = farm.config().coordinator
+    if address and (
+        address.host != farm.host
+        or listen not in (None, serving.listen)
+        or port not in (None, serving.coordinators[0].port)
+    ):
+        raise BadInputError(
+            f"the farm in {folder} has another address, which cannot be changed (choose a new"
+            " folder, and restore a backup to it)"
+        )
     farm.require_no_running_twin()
     asyncio.run(require_no_other_release(farm))
     kept = farm.config().store.bucket
@@ -71,6 +106,8 @@ def up(
         note("No sandbox works here, so the farm takes work only with the token below.")
     wanted = farm.plan(workers)
     names = {node.name for node in wanted}
+    # A store that is being moved still hands its blobs over, and `move-store` stops it.
+    names |= {store.name for store in farm.config().store.access.stores}
     farm.retire([node for node in farm.nodes() if node.name not in names])
     for number in () if detach else (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
@@ -104,6 +141,31 @@ def down(folder: FarmFolder) -> None:
     finish(f"Stopped {counted(running, 'node')}.", _describe(farm))
 
 
+@app.command(epilog=example("winnow move-store store2 s2.example.com --dir farm"))
+def move_store(
+    store: Annotated[str, typer.Argument(metavar="STORE", help="Its name, such as store2.")],
+    host: Annotated[str, typer.Argument(metavar="HOST", help="The machine that it moves to.")],
+    folder: FarmFolder,
+) -> None:
+    """Move a store of `winnow up --host` to a machine of its own, while the farm works.
+
+    It says what to run there, waits until that machine has all the data, and then erases the store
+    here. If it is interrupted, run it again.
+    """
+    from winnow.farm.operate import growth
+    from winnow.farm.operate.local import LocalFarm
+
+    farm = LocalFarm(folder)
+    farm.require_no_running_twin()
+    moved = run_on_the_stores(growth.move_store(farm, store, host_in(host), note))
+    risk = growth.what_one_loss_costs(farm.config().store.access)
+    finish(
+        f"{moved.name} is now at {moved.host}, in zone {moved.zone}. Delete any snapshot of this"
+        f" machine from before the move.\n{risk or 'The loss of any one machine is survived.'}",
+        {"name": moved.name, "host": moved.host, "zone": moved.zone, "risk": risk or None},
+    )
+
+
 def _describe(farm: "LocalFarm") -> dict[str, object]:
     config = farm.config()
     nodes = [
@@ -115,6 +177,7 @@ def _describe(farm: "LocalFarm") -> dict[str, object]:
 
 def _announce(farm: "LocalFarm") -> None:
     from winnow.farm.operate.configure import AUTHORITY_FILE, WORKER_FILE
+    from winnow.farm.operate.growth import what_one_loss_costs
     from winnow.farm.worker.sandbox import sandbox_for
 
     described = _describe(farm)
@@ -130,4 +193,17 @@ def _announce(farm: "LocalFarm") -> None:
     if farm.config().vouches_for_its_coordinators:
         authority = str((farm.config_folder / AUTHORITY_FILE).absolute())
         exports += f"\nexport WINNOW_CA_FILE={shlex.quote(authority)}"
+    if farm.host is not None:
+        risk = what_one_loss_costs(farm.config().store.access)
+        tokens = farm.config().coordinator.tokens
+        join = next((token.secret for token in tokens if token.right == "join"), "TOKEN")
+        described |= {"join_token": join, "risk": risk or None}
+        note(
+            f"To add a machine's cores, give it WINNOW_URL, and a copy of {AUTHORITY_FILE} as"
+            f" WINNOW_CA_FILE, and run there: winnow worker --each-core --join {join} --dir DIR"
+        )
+        if farm.config().coordinator.trust_one_machine:
+            note("One workers' machine can certify a result, so join only those that you trust.")
+        if risk:
+            note(risk)
     tell_result("" if invocation.wants_json else exports, described)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn, TypeVar
 import typer
 
 from winnow.cli.output import CommandError, Status, example, finish, note
-from winnow.farm.config import Access, AnyConfig, load_config
+from winnow.farm.config import Access, AnyConfig, is_loopback, load_config
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 
@@ -60,6 +60,7 @@ def stores(
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
+    from winnow.farm.operate.growth import what_one_loss_costs
     from winnow.farm.operate.lost_blobs import find_lost_blobs
     from winnow.farm.operate.readiness import (
         all_whole,
@@ -77,7 +78,7 @@ def stores(
     access = _access(folder, config)
     if go_on:
         _go_on(access)
-    reports = _run(hear_from_stores(access, wait_s))
+    reports = run_on_the_stores(hear_from_stores(access, wait_s))
     access = as_reported(access, reports)
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     is_each_whole = all_whole(access, reports)
@@ -86,7 +87,7 @@ def stores(
         it.name for it in access.stores if members.has_an_old_machine(it) and not access.has_bucket
     ]
     is_asked_to_give_up, give_up = give_up, give_up and not old
-    lost = _run(find_lost_blobs(access, give_up)) if is_each_whole else []
+    lost = run_on_the_stores(find_lost_blobs(access, give_up)) if is_each_whole else []
     whole = is_each_whole and (give_up or not lost)
     risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
     advice = [*_advice(access, voter_count, folder), *_about_certificates(access)]
@@ -121,6 +122,11 @@ def stores(
         for zone, risk in risks.items()
         if risk
     ]
+    if not all(is_loopback(it.host) for it in access.stores) and (
+        risk := what_one_loss_costs(access)
+    ):
+        lines.append(risk)
+        result["survives_a_zone"] = False  # that machine has stores of several zones
     lines += ["The loss of any one zone would be survived."] if result["survives_a_zone"] else []
     lines += advice
     # The playbook reads this line.
@@ -135,7 +141,9 @@ def _about_certificates(access: Access) -> list[str]:
 
     if access.authority is None:
         return []
-    expiries = _run(expiry.expiries_at({it.name: (it.host, it.blob_port) for it in access.stores}))
+    expiries = run_on_the_stores(
+        expiry.expiries_at({it.name: (it.host, it.blob_port) for it in access.stores})
+    )
     expiries["the stores' authority"] = expiry.expiry_of(access.authority, of_any=True)
     warnings = (expiry.warning_about(*each) for each in sorted(expiries.items()))
     return [f"{warning} ({expiry.ADVICE})." for warning in warnings if warning]
@@ -193,7 +201,7 @@ def _access(folder: Path | None, config: Path | None) -> Access:
     return access
 
 
-def _run(work: Coroutine[Any, Any, Result]) -> Result:
+def run_on_the_stores(work: Coroutine[Any, Any, Result]) -> Result:
     """Runs work that talks to the stores, and gives each failure its exit status."""
     import asyncio
 
@@ -211,8 +219,8 @@ def _go_on(access: Access) -> NoReturn:
     from winnow.farm.storage.access.calls import as_in_use
     from winnow.farm.storage.ledger.epochs import decree
 
-    access = _run(as_in_use(access))
-    started = _run(decree(access))
+    access = run_on_the_stores(as_in_use(access))
+    started = run_on_the_stores(decree(access))
     absent = [store.name for store in access.voters if store.name not in started.heads]
     text = f"Epoch {started.epoch.number} has started, from the ledger of {started.source}."
     if absent:
@@ -231,7 +239,7 @@ def remove_store(access: Access, name: str) -> None:
     def tell(count: int) -> None:
         note(f"Waiting for other stores to fetch {counted(count, 'blob')} of {name}.")
 
-    _run(store_removal.remove_store(access, name, tell))
+    run_on_the_stores(store_removal.remove_store(access, name, tell))
 
 
 def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, object]]:
@@ -265,7 +273,7 @@ def backup(
     """
     from winnow.farm.operate.backup import back_up
 
-    _tell_of("Backed up", _run(back_up(_access(folder, config), dest)))
+    _tell_of("Backed up", run_on_the_stores(back_up(_access(folder, config), dest)))
 
 
 @app.command(epilog=example("winnow restore /mnt/backup --config coordinator.json"))
@@ -291,7 +299,9 @@ def restore(
     """Take a running farm, new or old, back to a backup. Its unfinished jobs then go on."""
     from winnow.farm.operate import backup
 
-    transfer = _run(backup.restore(_access(folder, config), source, replace, keep_secrets))
+    transfer = run_on_the_stores(
+        backup.restore(_access(folder, config), source, replace, keep_secrets)
+    )
     _tell_of("Restored", transfer)
 
 

@@ -106,6 +106,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             config.serves_only_its_owner,
         )
         context = app.state.context
+        context.with_the_present_stores = lambda access: storage.blobs.members.applied_to(access)
         further = FurtherProcesses(coordinator, config_path, name, folder)
         for_children, unix_socket = socket.socket(socket.AF_UNIX), f"winnow-{uuid.uuid4().hex}"
         for_children.bind(f"\0{unix_socket}")

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from winnow.farm import config
-from winnow.farm.config import Access, Identity, Right
+from winnow.farm.config import Access, Identity, Right, TokenRight
 from winnow.farm.operate import certificates, store_list
 from winnow.farm.operate.certificates import Authority
 from winnow.farm.runtime import expiry
@@ -66,7 +66,7 @@ class Farm(Struct):
         identity, authority = self.coordinator.identity, self.store.access.authority
         return identity is not None and certificates.is_signed_by(identity, authority)
 
-    def token(self, right: Right) -> str:
+    def token(self, right: TokenRight) -> str:
         """The secret of the first token in coordinator.json that has just this right."""
         for token in self.coordinator.tokens:
             if token.right == right:
@@ -97,6 +97,16 @@ class Farm(Struct):
                         " tell them apart (give one of them another name)"
                     )
             self.machine_keys.setdefault(host, keys.new_key(self.store.access, host))
+
+    def add_coordinators(self, hosts: Sequence[str]) -> None:
+        """Adds one on each of these hosts, unless it has one. No other node needs to be told."""
+        coordinator, port = self.coordinator, self.coordinator.coordinators[0].port
+        for host in hosts:
+            if all(each.host != host for each in coordinator.coordinators):
+                name = f"coordinator{len(coordinator.coordinators) + 1}"
+                coordinator.coordinators += (config.CoordinatorAddress(name, host, port),)
+        if self.vouches_for_its_coordinators and self.has_its_own_authority:
+            self.renew_certificates()
 
     def add_stores(self, hosts: Sequence[str]) -> None:
         """Adds a store on each of these hosts. The sixth votes, and later ones hold only blobs."""

@@ -4,12 +4,14 @@ config/        the files that `winnow configure` would make
 nodes/NAME/    each node's disk
 logs/NAME.log  each node's output
 nodes.json     the process of each node
+host           the name by which other machines reach this one, if the farm is shared
 """
 
 import contextlib
 import fcntl
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -22,7 +24,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.config import BucketConfig
+from winnow.farm.config import BucketConfig, Token
 from winnow.farm.operate import configure
 from winnow.farm.operate.configure import Farm
 from winnow.farm.runtime import ports
@@ -38,6 +40,25 @@ _MODULES = {"store": "storage.ledger", "coordinator": "coordinator", "worker": "
 # A node waits for a line on its input, which it gets once its process is on the list. If we are
 # killed before that, it exits. So no node ever runs that `winnow down` does not know of.
 _ONCE_LISTED = ("/bin/sh", "-c", 'read -r _ && exec "$@" </dev/null', "winnow")
+
+
+class SharedAddress(Struct, frozen=True):
+    """Where other machines reach a farm that begins on one server."""
+
+    host: str
+    listen: str | None = None  # by default, the host's own address
+    port: int = configure.FIRST_PORT
+
+
+def _shared_farm(address: SharedAddress, stores: int, coordinators: int) -> Farm:
+    hosts = (address.host,)
+    farm = configure.new_farm(hosts * stores, hosts * coordinators, address.port, tls=True)
+    farm.store.listen = farm.coordinator.listen = address.listen
+    farm.coordinator.tokens += (Token("join", "join", secrets.token_hex(24)),)
+    ports.require_to_be_reached(address.host, address.listen)
+    for store in farm.store.access.stores:
+        ports.require_free(address.listen or address.host, store)
+    return farm
 
 
 class Node(Struct, frozen=True):
@@ -99,6 +120,18 @@ class LocalFarm:
     def exists(self) -> bool:
         return (self.config_folder / configure.STORE_FILE).exists()
 
+    @property
+    def host(self) -> str | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (self.folder / "host").read_text()
+        return None
+
+    @contextlib.contextmanager
+    def changing_the_config(self) -> Iterator[Farm]:
+        with self._locked():
+            yield (config := self.config())
+            config.save(self.config_folder)
+
     def config(self) -> Farm:
         if not self.exists:
             raise BadInputError(f"{self.folder} holds no farm (`winnow up --dir` makes one)")
@@ -134,6 +167,7 @@ class LocalFarm:
         coordinators: int = 3,
         bucket: BucketConfig | None = None,
         stores: int = len(configure.LOCAL_STORES),
+        address: SharedAddress | None = None,
     ) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -145,15 +179,18 @@ class LocalFarm:
             if self.nodes():  # otherwise its making was only interrupted
                 configure.require_no_secrets(self.config_folder)
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
-            hosts, port = (
-                (configure.LOOPBACK,) * coordinators,
-                ports.claim_block(self.config_folder, self._starting),
-            )
-            farm = configure.new_farm((configure.LOOPBACK,) * stores, hosts, port, tls)
+            (self.folder / "host").unlink(missing_ok=True)
+            if address is None:
+                port = ports.claim_block(self.config_folder, self._starting)
+                hosts = (configure.LOOPBACK,)
+                farm = configure.new_farm(hosts * stores, hosts * coordinators, port, tls)
+                # It listens on loopback, so whoever submits can run programs here anyway.
+                farm.worker.sandbox, farm.worker.may_install = "if-possible", True
+            else:
+                farm = _shared_farm(address, stores, coordinators)
+                write_private(self.folder / "host", address.host.encode())
             farm.coordinator.trust_one_machine = True
             farm.worker.access = farm.new_worker_access()
-            # It listens on loopback, so whoever submits can run programs here anyway.
-            farm.worker.sandbox, farm.worker.may_install = "if-possible", True
             farm.worker.hide = (str(self.folder),)
             if bucket:
                 farm.use_bucket(bucket)
@@ -211,7 +248,7 @@ class LocalFarm:
             return []
 
     def plan(self, workers: int | None) -> list[Node]:
-        """Lists the stores, coordinators and workers that this local farm should have.
+        """Lists the stores, coordinators and workers that should run on this machine.
 
         If `workers` is None, the farm keeps as many as it had, and a new one gets a default number.
         """
@@ -220,9 +257,10 @@ class LocalFarm:
             had = sum(node.role == "worker" for node in known)
             is_first_start = all(node.role == "store" for node in known)
             workers = max(2, len(os.sched_getaffinity(0)) // 2) if is_first_start else had
+        stores, coordinators = config.store.access.stores, config.coordinator.coordinators
         return [
-            *(Node(store.name, "store") for store in config.store.access.stores),
-            *(Node(address.name, "coordinator") for address in config.coordinator.coordinators),
+            *(Node(it.name, "store") for it in stores if self.host in (None, it.host)),
+            *(Node(it.name, "coordinator") for it in coordinators if self.host in (None, it.host)),
             *(Node(f"worker{number + 1}", "worker") for number in range(workers)),
         ]
 

@@ -8,7 +8,7 @@ import tempfile
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from winnow.farm.config import StoreAddress
+from winnow.farm.config import StoreAddress, is_loopback
 from winnow.testbed.system.ports import ephemeral_ports
 from winnow.trace.errors import BadInputError
 from winnow.trace.removal import locked
@@ -69,6 +69,19 @@ def require_free(host: str, store: StoreAddress) -> None:
                 f"{store.name} cannot listen on {host} port {port}: {error.strerror}"
                 " (is it running already, or is this another machine's address?)"
             ) from error
+
+
+def require_to_be_reached(host: str, listen: str | None) -> None:
+    """Debian gives a machine's own name a loopback address, at which nobody else would find it."""
+    try:
+        addresses = {str(found[4][0]) for found in socket.getaddrinfo(host, None)}
+    except (OSError, UnicodeError) as error:
+        raise BadInputError(f"{host} is no name that this machine knows: {error}") from error
+    if listen is None and not is_loopback(host) and all(map(is_loopback, addresses)):
+        raise BadInputError(
+            f"on this machine {host} stands for {min(addresses)}, which no other can reach (add"
+            " --listen 0.0.0.0)"
+        )
 
 
 def _guard_if_free(first_port: int) -> socket.socket | None:

@@ -110,7 +110,8 @@ async def join(farm: Farm, own: Own, wanted: JoinRequest) -> Access:
         raise ApiError("not-allowed", f"the machine {wanted.host!r} has been revoked ({advice})")
     if earlier:
         key = wanted.earlier_key
-    return replace(farm.access, role="worker", password=key, ledger_secret="")
+    access = farm.with_the_present_stores(farm.access)
+    return replace(access, role="worker", password=key, ledger_secret="")
 
 
 @router.post("/workers/forget-missing")

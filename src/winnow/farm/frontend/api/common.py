@@ -53,6 +53,7 @@ class Context:
     ):
         self._serves_only_its_owner = serves_only_its_owner
         self.access = access  # this coordinator's, from which a joining machine's is made
+        self.with_the_present_stores: Callable[[Access], Access] = lambda access: access
         self.coordinator = coordinator
         self.storage = coordinator.storage
         self.frontend = coordinator.frontend

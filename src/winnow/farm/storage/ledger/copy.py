@@ -74,6 +74,8 @@ Row = tuple[int, str, int | None, bytes]
 Snapshots = Callable[[int], AsyncGenerator[bytes, None]]
 Connect = Callable[[Path], sqlite3.Connection]
 
+SET_ASIDE_FILES = "set-aside-*.sqlite"
+
 logger = logging.getLogger(__name__)
 
 
@@ -403,7 +405,7 @@ class Copy:
 
     def set_aside_names(self) -> list[str]:
         with contextlib.suppress(OSError):
-            return sorted(fnmatch.filter(os.listdir(self.path.parent), "set-aside-*.sqlite"))  # noqa: PTH208
+            return sorted(fnmatch.filter(os.listdir(self.path.parent), SET_ASIDE_FILES))  # noqa: PTH208
         return []
 
     def _insert(self, rows: Sequence[Row]) -> None:

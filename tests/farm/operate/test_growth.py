@@ -1,0 +1,177 @@
+"""A farm that begins on one server, and grows to six. Loopback addresses stand for the machines."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from bench.farm.rig import wait_until
+from bench.farm.standin import Planted, standin_trace
+from tests.farm.operate.test_local import WINNOW, winnow
+from tests.minimize.planted import Bug
+from winnow.cli.connection import patiently
+from winnow.farm.client import Client
+from winnow.farm.config import BucketConfig
+from winnow.farm.model.pools import JoinRequest
+from winnow.farm.operate.configure import new_farm
+from winnow.farm.operate.growth import what_one_loss_costs
+from winnow.farm.operate.local import LocalFarm, Node, SharedAddress
+from winnow.farm.runtime.ports import claim_block, require_to_be_reached
+from winnow.trace.errors import BadInputError
+
+SERVER = "127.0.0.1"
+PATIENCE_S = 300
+
+
+class Machines:
+    """The first server, and the others. Each of those is a folder with the files that it got."""
+
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
+        self.server = LocalFarm(folder / "server")
+        self.port = claim_block(folder, stack)
+        self._folder = folder
+        self._stack = stack
+        stack.callback(lambda: self.server.exists and self.server.stop())
+
+    def up(self) -> dict[str, str]:
+        where = ("--dir", self.server.folder, "--host", SERVER, "--port", self.port)
+        return winnow("up", *where, "--workers", 0, "--detach")
+
+    def start(self, node: Node) -> None:
+        machine = LocalFarm(self._folder / node.name)
+        machine.config_folder.mkdir(parents=True)
+        shutil.copy(self.server.config_folder / f"{node.role}.json", machine.config_folder)
+        self._stack.callback(machine.stop)
+        machine.start([node])
+
+    def begin_to_move(self, store: str, host: str) -> subprocess.Popen[str]:
+        """Returns once the command has said what to run on the new machine."""
+        command = [WINNOW, "move-store", store, host, "--dir", str(self.server.folder), "--json"]
+        mover = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self._stack.enter_context(mover)
+        self._stack.callback(mover.kill)
+        assert any(f"--name {store}" in line for line in mover.stderr or ())
+        return mover
+
+    def client(self, token: str = "") -> Client:
+        config, authority = self.server.config(), self.server.config_folder / "authority.pem"
+        return Client(config.urls, token or config.token("admin"), str(authority))
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with ExitStack() as stack:
+        yield Machines(tmp_path, stack)
+
+
+def _trace() -> bytes:
+    return standin_trace(Planted(Bug(1, (frozenset([0]),)), 1.0), "look", "run", os.urandom(999))
+
+
+def test_a_farm_on_one_server_grows_under_load_and_outlives_that_server(machines: Machines) -> None:
+    up, is_over = machines.up(), threading.Event()
+    assert up["url"].startswith("https://") and "does NOT survive" in up["risk"]
+    client = machines.client()
+    saved = [(client.submit(trace), trace) for trace in (_trace() for _ in range(20))]
+
+    def keep_submitting() -> None:
+        while not is_over.wait(0.5):
+            saved.append((client.submit(trace := _trace()), trace))
+
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(keep_submitting)
+        try:
+            interrupted = machines.begin_to_move("store2", "127.0.0.2")
+            interrupted.kill()
+            machines.up()
+            assert all(node.alive for node in machines.server.nodes()), "the old store stays"
+            risks = []
+            for number in range(2, 7):
+                mover = machines.begin_to_move(f"store{number}", f"127.0.0.{number}")
+                assert machines.server.folder_of(f"store{number}").exists()
+                machines.start(Node(f"store{number}", "store"))
+                told, complaints = mover.communicate(timeout=PATIENCE_S)
+                assert mover.returncode == 0, complaints
+                assert not machines.server.folder_of(f"store{number}").exists()
+                risks.append(bool(json.loads(told)["risk"]))
+        finally:
+            is_over.set()
+        load.result()
+    assert risks == [True, True, True, False, False]
+    access = machines.client(up["join_token"]).join(JoinRequest("w1", False, "", "w1"))
+    assert [store.host for store in access.stores] == [f"127.0.0.{it}" for it in range(1, 7)]
+
+    winnow("configure", "-o", machines.server.config_folder, "--add-coordinators", "127.0.0.2")
+    machines.start(Node("coordinator4", "coordinator"))
+    machines.up()
+    names = [node.name for node in machines.server.nodes()]
+    assert names == ["store1", "coordinator1", "coordinator2", "coordinator3"]
+    assert winnow("stores", "--dir", machines.server.folder, "--wait", PATIENCE_S)["whole"]
+
+    for node in machines.server.nodes():
+        node.signal(signal.SIGKILL)
+    client = machines.client()
+    for receipt, trace in saved:
+        assert patiently(partial(client.fetch, receipt.trace), PATIENCE_S) == trace
+        assert (
+            patiently(partial(client.status, str(receipt.job)), PATIENCE_S).trace == receipt.trace
+        )
+
+
+def test_a_machine_joins_with_the_token_that_up_has_printed(machines: Machines) -> None:
+    up = machines.up()
+    authority = machines.server.config_folder / "authority.pem"
+    env = os.environ | {"WINNOW_URL": up["url"], "WINNOW_CA_FILE": str(authority)}
+    command = [WINNOW, "worker", "--join", up["join_token"], "--ephemeral"]
+    with subprocess.Popen(command, env=env) as worker:
+        try:
+            wait_until(lambda: machines.client().farm().workers == 1, PATIENCE_S)
+        finally:
+            worker.terminate()
+    assert not machines.server.config().worker.may_install
+
+
+def test_a_farm_says_which_of_its_data_the_loss_of_its_server_would_cost() -> None:
+    farm = new_farm(["server"] * 6)
+    assert "its traces, jobs and bugs then go back" in what_one_loss_costs(farm.store.access)
+    farm.use_bucket(BucketConfig("s3://traces"))
+    assert "stay in the bucket" in what_one_loss_costs(farm.store.access)
+    assert not what_one_loss_costs(new_farm([*"abcdef"]).store.access)
+
+
+def test_a_name_that_leads_only_to_loopback_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("socket.getaddrinfo", lambda *_: [(0, 0, 0, "", ("127.0.1.1", 0))])
+    with pytest.raises(BadInputError, match="add --listen"):
+        require_to_be_reached("server", None)
+    require_to_be_reached("server", "0.0.0.0")
+
+
+@pytest.mark.parametrize(
+    ("words", "advice"),
+    [
+        (["up", "--host", "127.0.0.9"], "another address"),
+        (["up", "--port", "9000"], "need --host"),
+        (["move-store", "store2", SERVER], "is this machine"),
+        (["move-store", "store9", "127.0.0.2"], "names no one store"),
+    ],
+)
+def test_a_slip_changes_nothing(machines: Machines, words: list[str], advice: str) -> None:
+    machines.server.create_if_new(address=SharedAddress(SERVER, port=machines.port))
+    before = machines.server.config()
+    assert advice in winnow(*words, "--dir", machines.server.folder, status=2)["error"]
+    assert machines.server.config() == before and not machines.server.nodes()
+
+
+def test_a_farm_that_is_not_shared_cannot_grow(machines: Machines) -> None:
+    machines.server.create_if_new()
+    words = ("move-store", "store2", "127.0.0.2", "--dir", machines.server.folder)
+    assert "winnow up --host" in winnow(*words, status=2)["error"]
