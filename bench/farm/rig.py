@@ -39,17 +39,22 @@ class Rig:
 
     @contextmanager
     def standins(
-        self, workers: int, machines: int = 0, fleets: int = 0
+        self, workers: int, machines: int = 0, fleets: int = 0, first_machine: int = 0
     ) -> Iterator[list[subprocess.Popen[bytes]]]:
         """Each fleet is one process, which runs some of the machines. Those are of one size."""
         machines = machines or -(-workers // WORKERS_IN_A_FLEET)
         fleets, each = fleets or machines, workers // machines
         before, workers = self.client.farm().workers, each * machines
-        configs = [str(self.config_of_machine(number)) for number in range(machines)]
+        configs = [str(self.config_of_machine(first_machine + it)) for it in range(machines)]
         command = sys.executable, "-m", "bench.farm.fleet"
         processes = [
             subprocess.Popen(
-                [*command, self.farm.folder / f"fleet{at}", str(each), *configs[at::fleets]]
+                [
+                    *command,
+                    self.farm.folder / f"fleet{first_machine + at}",
+                    str(each),
+                    *configs[at::fleets],
+                ]
             )
             for at in range(fleets)
         ]

@@ -23,7 +23,11 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
     """A part of a configuration file. People edit these, so an unknown key is an error."""
 
 
-class StoreAddress(Section, frozen=True, omit_defaults=True):
+class StoreAddress(Struct, frozen=True, omit_defaults=True):
+    """Nodes send this and `Access` to each other, so a later release may add fields to them.
+    In a file, `load_config` still takes an unknown key for an error.
+    """
+
     name: str
     host: str
     client_port: int
@@ -65,7 +69,7 @@ class Identity(Section, frozen=True):
     key: str
 
 
-class Access(Struct, forbid_unknown_fields=True):
+class Access(Struct):
     """Where a node finds the stores, and the secrets with which it proves its role to them."""
 
     farm_id: str
@@ -261,9 +265,19 @@ def host_and_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def _require_known_keys(written: dict[str, object], kind: type[Struct], place: str) -> None:
+    if unknown := written.keys() - kind.__struct_fields__:
+        raise msgspec.DecodeError(f"Object contains unknown field `{min(unknown)}` - at `{place}`")
+
+
 def load_config(path: Path, kind: type[Config]) -> Config:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=kind)
+        config = msgspec.json.decode(text := path.read_bytes(), type=kind)
+        if access := msgspec.json.decode(text).get("access"):
+            _require_known_keys(access, Access, "$.access")
+            for index, store in enumerate(access["stores"]):
+                _require_known_keys(store, StoreAddress, f"$.access.stores[{index}]")
+        return config
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror} (`winnow configure` makes it)") from error
     except msgspec.DecodeError as error:

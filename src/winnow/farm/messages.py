@@ -36,7 +36,8 @@ from winnow.trace.outcome import OutcomeTally, Reason
 
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
-WORKER_PROTOCOL = 7
+# docs/changing.md says which changes need no new number.
+WORKER_PROTOCOL = 8
 MOST_UNJUDGED_JOBS = 4  # in one call
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
@@ -469,5 +470,12 @@ class Taken(_Tagged, frozen=True):
         force_setattr(self, "complaint", shortened(self.complaint))
 
 
+class OtherRelease(_Tagged, frozen=True):
+    """A coordinator's answer to a heartbeat that has another WORKER_PROTOCOL than its own."""
+
+    protocol: int
+    version: str
+
+
 ToCoordinator = Heartbeat | Found
-ToAgent = list[Raw] | Taken  # each part is a worker's session and its Order
+ToAgent = list[Raw] | Taken | OtherRelease  # each part is a worker's session and its Order

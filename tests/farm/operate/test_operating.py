@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
@@ -13,7 +12,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -26,6 +25,7 @@ import winnow
 from bench.farm.rig import Rig, local_farm, wait_until
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.operate.test_commands import a_companys_authority
+from tests.farm.protocol.next_release import next_release
 from tests.minimize.planted import Bug
 from winnow.farm.client import Client, RefusedError
 from winnow.farm.config import Identity
@@ -201,23 +201,6 @@ def test_new_secrets_and_the_operators_certificates_lock_out_the_old_and_lose_no
             asyncio.run(read_with_the_old_password())
 
 
-def _next_version(folder: Path) -> Path:
-    """This source with a new version's number, and a new field in every job's record."""
-    shutil.copytree(Path(winnow.__file__).parent, folder / "winnow")
-    for file, old, new in [
-        ("__init__.py", winnow.__version__, "next"),
-        (
-            "farm/model/jobs.py",
-            "\n    submitted_by:",
-            '\n    of_next: str = "new"\n    submitted_by:',
-        ),
-    ]:
-        text = (folder / "winnow" / file).read_text()
-        assert old in text
-        (folder / "winnow" / file).write_text(text.replace(old, new, 1))
-    return folder
-
-
 def test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -236,10 +219,16 @@ def test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing(
                 versions[job] = version
         return saved
 
-    with local_farm(workers=0) as rig, rig.standins(40), ThreadPoolExecutor() as pool:
+    with (
+        local_farm(workers=0) as rig,
+        rig.standins(40),
+        ThreadPoolExecutor() as pool,
+        ExitStack() as later_workers,
+    ):
         loads = [pool.submit(load, rig.new_client(), first) for first in (0, 10_000)]
         try:
-            monkeypatch.setenv("PYTHONPATH", str(_next_version(tmp_path)))
+            monkeypatch.setenv("PYTHONPATH", str(next_release(tmp_path)))
+            later_workers.enter_context(rig.standins(10, first_machine=1))
             for node in rig.farm.nodes():
                 time.sleep(2)
                 rig.farm.retire([node])
@@ -253,6 +242,9 @@ def test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing(
         for job, (trace, data) in saved.items():
             assert rig.client.status(job).state == "done"
             assert rig.client.fetch(trace) == data
+        logs = [rig.farm.log_of(node.name).read_text() for node in rig.farm.nodes()]
+        assert any("'News'" in log for log in logs), "the new kind of message did arrive"
+        assert not any("fetched afresh" in log for log in logs), "no store doubted its ledger"
         asyncio.run(readiness.bring_up(rig.farm, rig.farm.plan(1)))
         wait_until(lambda: [each.version for each in rig.client.workers().workers] == ["next"], 60)
 

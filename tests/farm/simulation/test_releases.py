@@ -19,7 +19,9 @@ from winnow.farm.worker.node import Permit
 CAUSE = frozenset([4, 10])
 
 
-def test_a_worker_of_another_release_gets_no_task(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_worker_of_another_release_gets_no_task(
+    monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
     world, send, perform = World(seed=1), Agent._send, StandinPerformer.perform
     old: list[Agent] = []
     performers: set[object] = set()
@@ -46,6 +48,7 @@ def test_a_worker_of_another_release_gets_no_task(monkeypatch: pytest.MonkeyPatc
     world.run(story())
     (its_worker,) = old[0]._workers.values()
     assert len(performers) == 3 and its_worker._performer not in performers
+    assert "install the same release on both" in caplog.text
 
 
 def test_a_worker_of_another_release_is_listed_as_missing_and_the_list_says_why() -> None:

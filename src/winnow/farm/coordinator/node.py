@@ -20,6 +20,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from winnow import __version__
 from winnow.farm import messages
 from winnow.farm.bugs.service import Triage
 from winnow.farm.coordinator.family import Family, ProcessCounts
@@ -32,7 +33,7 @@ from winnow.farm.intake.desk import Frontend
 from winnow.farm.intake.pack_intake import PackIntake
 from winnow.farm.intake.packs import Packs
 from winnow.farm.job_runs.base import REPLAY_COUNTS
-from winnow.farm.messages import Call, Found, Heartbeat, Taken, ToCoordinator
+from winnow.farm.messages import Call, Found, Heartbeat, OtherRelease, Taken, ToCoordinator
 from winnow.farm.model.jobs import Job, Lane, Receipt
 from winnow.farm.nights.duties import NightDuties
 from winnow.farm.nights.leading import Nights
@@ -75,6 +76,7 @@ RESIGN_S = 4.0
 TEND_EVERY_S = 1.0
 LOOK_S_FOR_EACH_JOB = 0.001
 MAX_CLAIMS_AT_ONCE = 50
+REFUSE_EVERY_S = 60.0  # how often a machine of another release is told so
 
 _call_decoder = msgspec.msgpack.Decoder(Call)
 _agent_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
@@ -137,6 +139,7 @@ class Coordinator:
         self._newest_write = EMPTY
         self._own_bulletin = b""  # the latest, which need not be decoded when it comes back
         self._announced_s = -math.inf
+        self._refused_s: dict[str, float] = {}  # by machine
         self._at_work: set[str] = set()  # the coordinators and stores that were there last time
 
     @property
@@ -405,14 +408,22 @@ class Coordinator:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
         if isinstance(message, Heartbeat):
-            # The list of workers shows those of another release as missing.
-            is_of_this_release = message.protocol == messages.WORKER_PROTOCOL
-            if is_of_this_release and self._may_speak_for(machine, message.agent):
+            if message.protocol != messages.WORKER_PROTOCOL:
+                self._refuse_another_release(machine, message)
+            elif self._may_speak_for(machine, message.agent):
                 self._take_heartbeat(machine, message)
         elif not self._may_speak_for(machine, message.worker):
             return
         elif self._findings.admit(message):
             self.spawn(self._take_in_turn(message))
+
+    def _refuse_another_release(self, machine: str, heartbeat: Heartbeat) -> None:
+        """The list of workers shows such a machine as missing, and says why."""
+        if _now_s() - self._refused_s.get(machine, -math.inf) > REFUSE_EVERY_S:
+            self._refused_s[machine] = _now_s()
+            logger.warning("the machine %s runs another release, and gets no tasks", machine)
+            if self._may_speak_for(machine, heartbeat.agent):
+                self._send(heartbeat.agent, OtherRelease(messages.WORKER_PROTOCOL, __version__))
 
     def _take_heartbeat(self, machine: str, heartbeat: Heartbeat) -> None:
         unheard = len(self._calls) + len(heartbeat.calls)
@@ -470,7 +481,7 @@ class Coordinator:
                 self._tenures[job_id][0].wake.set()
         dispatcher.changed.clear()
 
-    def _send(self, worker: str, message: Taken) -> None:
+    def _send(self, worker: str, message: Taken | OtherRelease) -> None:
         self._publish(messages.agent_subject(worker), msgspec.msgpack.encode(message))
 
     def _publish(self, subject: str, data: bytes) -> None:

@@ -19,8 +19,9 @@ from functools import cache
 
 import msgspec
 
+from winnow import __version__
 from winnow.farm import messages
-from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, Taken, ToAgent
+from winnow.farm.messages import CALL_EVERY_S, Found, Heartbeat, Order, OtherRelease, Taken, ToAgent
 from winnow.farm.model.pools import is_ephemeral
 from winnow.farm.runtime.tasks import start_watched, stop
 from winnow.farm.storage.access.interface import Bus
@@ -184,8 +185,18 @@ class Agent:
         self._roll[session.decode()] = _now_s()
 
     def _on_message(self, data: bytes) -> None:
-        message = _decoder.decode(data)
-        if not isinstance(message, Taken):
+        try:
+            message = _decoder.decode(data)
+        except msgspec.DecodeError as error:
+            logger.warning("a coordinator's message makes no sense (a later release?): %s", error)
+            return
+        if isinstance(message, OtherRelease):
+            logger.error(
+                "this machine gets no tasks from the coordinators that run Winnow %s (protocol %d),"
+                " since it runs %s (protocol %d): install the same release on both",
+                *(message.version, message.protocol, __version__, messages.WORKER_PROTOCOL),
+            )
+        elif not isinstance(message, Taken):
             for part in message:
                 self._on_order(part)
         elif (answer := self._findings.get(message.receipt.trace)) and not answer.done():
