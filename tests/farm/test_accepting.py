@@ -1,10 +1,11 @@
 import asyncio
 import socket
 import ssl
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
+from winnow.farm.client import _mark_as_bulk
 from winnow.farm.runtime.accepting import Acceptor
 from winnow.farm.runtime.tasks import stop
 
@@ -34,3 +35,38 @@ async def test_the_newest_connection_goes_first_and_one_that_has_left_gets_no_ha
         await asyncio.wait_for(first_has_begun.wait(), 60)
         await stop(accepting)
     assert begun == [ports[4], ports[2], ports[1]]
+
+
+def _hello(is_bulk: bool) -> bytes:
+    tls, sent = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
+    if is_bulk:
+        _mark_as_bulk(tls)
+    tls.set_alpn_protocols(["http/1.1"])
+    with suppress(ssl.SSLWantReadError):
+        tls.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="farm").do_handshake()
+    return sent.read()
+
+
+@pytest.mark.parametrize("crowd_is_bulk", [True, False])
+async def test_neither_a_question_nor_an_upload_is_buried_under_a_crowd_of_the_other_kind(
+    monkeypatch: pytest.MonkeyPatch, crowd_is_bulk: bool
+) -> None:
+    begun, all_have_begun = list[int](), asyncio.Event()
+
+    async def note(_: object, connection: socket.socket, **__: object) -> None:
+        with connection:
+            begun.append(connection.getpeername()[1])
+        if len(begun) == len(clients):
+            all_have_begun.set()
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "connect_accepted_socket", note)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        address = listener.getsockname()
+        clients = [stack.enter_context(socket.create_connection(address)) for _ in range(20)]
+        for client in clients:
+            client.sendall(_hello(is_bulk=crowd_is_bulk == (client is not clients[0])))
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        accepting = asyncio.create_task(Acceptor(listener, asyncio.Protocol, tls).run())
+        await asyncio.wait_for(all_have_begun.wait(), 60)
+        await stop(accepting)
+        assert clients[0].getsockname()[1] in begun[:2]

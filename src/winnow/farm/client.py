@@ -8,7 +8,7 @@ import ssl
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -22,7 +22,7 @@ from winnow.builds import bundles
 from winnow.builds.store import draft_file
 from winnow.farm.bugs import records
 from winnow.farm.bugs.records import Bug, BugFilter, StoredBuild
-from winnow.farm.config import Access, TokenRight
+from winnow.farm.config import BULK_PROTOCOL, Access, TokenRight
 from winnow.farm.intake import shapes
 from winnow.farm.model.ids import PACKED_ID
 from winnow.farm.model.jobs import Job, Receipt
@@ -116,8 +116,9 @@ class Client:
         self._patience_s = patience_s
         self._chosen: str | None = None
         self._spreader = Spreader(self.urls, partial(self._require_ready, to_write=True))
+        self._tls = _tls_context(self.urls, authority)
         transport = httpx.HTTPTransport(
-            verify=_tls_context(self.urls, authority),
+            verify=self._tls,
             trust_env=False,
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
             uds=f"\0{unix_socket}" if unix_socket else None,
@@ -145,6 +146,8 @@ class Client:
 
         `build` is a label for the controller's version, in place of the one that was recorded.
         """
+        if self.priority != "urgent":
+            _mark_as_bulk(self._tls)
         self._send_bundles(_bundles_named_in(trace))
         options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
         return self._post("traces", trace, Receipt, key, priority=self.priority, **options)
@@ -546,6 +549,16 @@ def _tls_context(urls: list[str], authority: str | None) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=authority)
     except OSError as error:
         raise BadInputError(f"WINNOW_CA_FILE: cannot load {authority}: {error}") from error
+
+
+def _mark_as_bulk(tls: ssl.SSLContext) -> None:
+    """Lets others go first while a coordinator has more new connections than it can take."""
+
+    def offer(protocols: Iterable[str]) -> None:
+        ssl.SSLContext.set_alpn_protocols(tls, [*protocols, BULK_PROTOCOL])
+
+    # httpx names its protocols anew for each connection, and has no option for further ones.
+    tls.set_alpn_protocols = offer  # type: ignore[method-assign,assignment]
 
 
 def _segment(identifier: str) -> str:

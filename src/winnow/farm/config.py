@@ -14,6 +14,8 @@ FEWEST_STORES = 5  # of a farm whose data survives the loss of any two
 # How many voters must agree, of five as of six. Any two quorums then share two voters or more.
 QUORUM = 4
 COPIES = 3  # of each blob
+# A client that brings a trace offers this by ALPN, beside HTTP. No server ever chooses it.
+BULK_PROTOCOL = "winnow-bulk"
 
 Right = Literal["read", "submit", "admin"]  # of a token. Each includes those before it
 TokenRight = Literal[Right, "join"]  # a pool's token lets machines enrol, and opens nothing else

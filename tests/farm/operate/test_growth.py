@@ -40,7 +40,7 @@ class Machines:
         self.port = claim_block(folder, stack)
         self._folder = folder
         self._stack = stack
-        stack.callback(lambda: self.server.exists and self.server.stop())
+        stack.callback(lambda: self.server.stop() if self.server.exists else None)
 
     def up(self) -> dict[str, str]:
         where = ("--dir", self.server.folder, "--host", SERVER, "--port", self.port)
