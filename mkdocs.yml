@@ -33,6 +33,7 @@ nav:
       - docs/builds.md
       - docs/github.md
       - docs/python.md
+      - docs/one-server.md
       - docs/operations.md
       - docs/sharing.md
   - Reference:

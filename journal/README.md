@@ -192,6 +192,9 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
+- [An idle farm](an-idle-farm.md)
+- [Beginning on one server](beginning-on-one-server.md)
+- [Messages that can roll](messages-that-can-roll.md)
 - [An independent check of detached nights, further processes and spread uploads](a-check-of-detached-nights.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
