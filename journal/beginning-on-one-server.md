@@ -4,7 +4,7 @@
 
 `winnow up` listened only on loopback, with no TLS. A team with one server had to run `configure` with its name nine times over, start nine nodes by hand, and make a token for workers. `winnow stores` then told it that the loss of a zone would be survived.
 
-`--add-stores` and `--remove-store` already worked, but only for stores that hold blobs. Voters could be replaced, in six manual steps each, and `winnow up` then tried to start the moved store on the old machine. Coordinators could not be added at all.
+`--add-stores` and `--regrow` already worked, but only for stores that hold blobs. Voters could be replaced, in six manual steps each, and `winnow up` then tried to start the moved store on the old machine. Coordinators could not be added at all.
 
 ## The options
 
@@ -14,7 +14,7 @@
 | The ledger in the bucket | The server's disk could be lost | A second storage, and an export to leave it |
 | **Six stores on the one server, which move out** | Growth is the replacement that is already tested. A flipped bit is repaired from another copy | Three copies on one disk, and about 0.3 of a core when idle |
 
-`move-store` only puts the existing steps in order. It erases the old store once every store is whole with the newcomer among them, and no blob that the ledger names is missing. It keeps a store that has a ledger set aside. It declares the old machine erased, since it has deleted its disk and replaced its `store.json`. It cannot know of snapshots, and says so.
+`grow` only puts the existing steps in order. It erases the old store once every store is whole with the newcomer among them, and no blob that the ledger names is missing. It keeps a store that has a ledger set aside. It declares the old machine erased, since it has deleted its disk and replaced its `store.json`. It cannot know of snapshots, and says so.
 
 A machine that joined was given the stores' addresses from the coordinator's file. After five moves with no restart, five of the six were wrong. It now gets the stores' own record.
 

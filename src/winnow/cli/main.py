@@ -36,7 +36,7 @@ _HEADINGS = {
     "Keep a farm's list of bugs": (
         "bugs duplicates builds tickets rename link assign mute unmute merge split"
     ),
-    "Run a farm": "up down configure store coordinator worker",
+    "Run a farm": "up down grow configure store coordinator worker",
     "Look after a farm": "stores workers token teams backup restore",
 }
 

@@ -55,7 +55,7 @@ class Machines:
 
     def begin_to_move(self, store: str, host: str) -> subprocess.Popen[str]:
         """Returns once the command has said what to run on the new machine."""
-        command = [WINNOW, "move-store", store, host, "--dir", str(self.server.folder), "--json"]
+        command = [WINNOW, "grow", store, host, "--dir", str(self.server.folder), "--json"]
         mover = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self._stack.enter_context(mover)
         self._stack.callback(mover.kill)
@@ -160,8 +160,8 @@ def test_a_name_that_leads_only_to_loopback_is_refused(monkeypatch: pytest.Monke
     [
         (["up", "--host", "127.0.0.9"], "another address"),
         (["up", "--port", "9000"], "need --host"),
-        (["move-store", "store2", SERVER], "is this machine"),
-        (["move-store", "store9", "127.0.0.2"], "names no one store"),
+        (["grow", "store2", SERVER], "is this machine"),
+        (["grow", "store9", "127.0.0.2"], "names no one store"),
     ],
 )
 def test_a_slip_changes_nothing(machines: Machines, words: list[str], advice: str) -> None:
@@ -173,5 +173,5 @@ def test_a_slip_changes_nothing(machines: Machines, words: list[str], advice: st
 
 def test_a_farm_that_is_not_shared_cannot_grow(machines: Machines) -> None:
     machines.server.create_if_new()
-    words = ("move-store", "store2", "127.0.0.2", "--dir", machines.server.folder)
+    words = ("grow", "store2", "127.0.0.2", "--dir", machines.server.folder)
     assert "winnow up --host" in winnow(*words, status=2)["error"]

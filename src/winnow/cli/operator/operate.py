@@ -1,4 +1,4 @@
-"""`winnow up` and `down`, which run a farm on this machine, and `move-store`, which grows it."""
+"""`winnow up` and `down`, which run a farm on this machine, and `grow`, which spreads it."""
 
 import shlex
 import signal
@@ -106,7 +106,7 @@ def up(
         note("No sandbox works here, so the farm takes work only with the token below.")
     wanted = farm.plan(workers)
     names = {node.name for node in wanted}
-    # A store that is being moved still hands its blobs over, and `move-store` stops it.
+    # A store that is being moved still hands its blobs over, and `grow` stops it.
     names |= {store.name for store in farm.config().store.access.stores}
     farm.retire([node for node in farm.nodes() if node.name not in names])
     for number in () if detach else (signal.SIGTERM, signal.SIGHUP):
@@ -141,16 +141,16 @@ def down(folder: FarmFolder) -> None:
     finish(f"Stopped {counted(running, 'node')}.", _describe(farm))
 
 
-@app.command(epilog=example("winnow move-store store2 s2.example.com --dir farm"))
-def move_store(
+@app.command(epilog=example("winnow grow store2 s2.example.com --dir farm"))
+def grow(
     store: Annotated[str, typer.Argument(metavar="STORE", help="Its name, such as store2.")],
     host: Annotated[str, typer.Argument(metavar="HOST", help="The machine that it moves to.")],
     folder: FarmFolder,
 ) -> None:
-    """Move a store of `winnow up --host` to a machine of its own, while the farm works.
+    """Move a store of a farm on one server to a machine of its own.
 
     It says what to run there, waits until that machine has all the data, and then erases the store
-    here. If it is interrupted, run it again.
+    here. The farm works meanwhile. If it is interrupted, run it again.
     """
     from winnow.farm.operate import growth
     from winnow.farm.operate.local import LocalFarm
