@@ -293,6 +293,7 @@ class Replayer:
             watches_out_grace=is_whole,
             probes=self._trace.summary.follows_probe,
             is_varied=plan.is_neighbour,
+            slows_when_overloaded=not (is_whole or plan.is_neighbour),
             orders_timers=self._may_trace
             and (is_steered or need_tracing(it.line for it in plan.cues)),
             # If the recorded build needs the timekeeper's help, another is judged with it too.

@@ -22,6 +22,7 @@ from winnow.testbed.errors import StartError
 from winnow.testbed.health.spinning import SpinWatch
 from winnow.testbed.health.watch import HealthWatch
 from winnow.testbed.openflow.phases import Phase, Sign
+from winnow.testbed.pacing.overload import OverloadRelief
 from winnow.testbed.pacing.steering import ClockSteering
 from winnow.testbed.pacing.strides import SHORTEST_S, Stride, Strides
 from winnow.testbed.policy import Moment
@@ -69,6 +70,7 @@ class Testbed(Deployment):
         self.health = HealthWatch(self)
         self.referee = Referee(self)
         self.steering = ClockSteering(self, self.health)
+        self._relief = OverloadRelief(self) if self.options.slows_when_overloaded else None
 
     @property
     def moment(self) -> Moment:
@@ -133,6 +135,8 @@ class Testbed(Deployment):
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self.steering.set_speeds(self.is_still)
+        if self._relief:
+            self._relief.look(self.is_still)
 
     def _take_turn(self, turns: Turns) -> None:
         """Delivers what is due in a steered run. Once nothing is left, it starts the processes that

@@ -43,7 +43,7 @@ TIME_OF_DAY = None  # in the place of an owner, for the clocks that all processe
 _REQUEST = struct.Struct("=iiiiqqq")
 _ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _SHIFT_TIME_OF_DAY, _EXPECT_REFUSED_WRITES, _TAKE_REFUSED_WRITE, _ADOPT_AND_FLUSH = range(5, 9)
-_HAS_LEFT_OUT_A_PROGRAM, _BEGIN_A_BUILDS_START, _END_A_BUILDS_START = range(9, 12)
+_HAS_LEFT_OUT_A_PROGRAM, _BEGIN_A_BUILDS_START, _END_A_BUILDS_START, _LEAVE_REAL_TIME = range(9, 13)
 _ANSWER = struct.Struct("=qqqqqqiiq200s")
 _LEFT_OUT_A_PROGRAM = 1
 _GAPS = {
@@ -257,6 +257,7 @@ class SkippingClock:
         `flushes_lines`, all that it starts sends each line at once (see native/line_buffering.c).
         `is_targets` says that it is one of the target's processes, and no passing command.
         """
+        self.set_common_speed(1)
         self._has_adopted, kind = True, _ADOPT_AND_FLUSH if flushes_lines else _ADOPT
         waiting = select.poll()
         waiting.register(its_input, select.POLLIN)
@@ -288,11 +289,23 @@ class SkippingClock:
         The keys are the owners that were given to `adopt`, or `TIME_OF_DAY`. All other clocks go
         back to normal speed.
         """
+        if speeds:
+            self.set_common_speed(1)
         for owner in {*speeds, *self.speeds} if self.tracing else ():
             if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
                 self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
         self.speeds = speeds
         self._has_changed_the_day |= TIME_OF_DAY in speeds
+
+    def set_common_speed(self, speed: float) -> None:
+        """Sets the speed of all clocks alike, with Winnow's own. It does nothing where no time may
+        be skipped. Call it only while no clock has a speed of its own.
+        """
+        speed = speed if self.is_skipping else 1
+        if speed != self._poller.speed and (speed == 1 or self._ask_if_it_serves(_LEAVE_REAL_TIME)):
+            for pace in self._paces.values():
+                self._ask(_SET_SPEED, 0, pace, round(100 * speed), 0, 0)
+            self._poller.set_speed(speed)
 
     def note_upgrade(self) -> None:
         """Call it before a process starts as another build, whose programs may lack this clock."""

@@ -12,6 +12,7 @@ from winnow.testbed.testbed import Testbed
 
 _LONGEST_LAG = 8  # times the longest that a settle may take otherwise
 _LONGEST_COMMANDS_WAIT = 3  # the same, for the time in which its commands wait for a core
+_MOST_SHARE_OF_LOOKS = 0.05  # of the real time, for finding out who has waited for a core
 _NO_STALLS = Stalls()
 
 
@@ -72,7 +73,7 @@ class GraceClock:
         self._waits: dict[int, float] = {}
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
-        self._starved_s = self._looked_s = 0.0
+        self._starved_s = self._looked_s = self._next_look_real_s = 0.0
         self._commands = _CommandWatch(testbed)
         self._commands_wait_s = 0.0
         self._last_look: _Look | None = None
@@ -85,9 +86,13 @@ class GraceClock:
     def elapsed_s(self) -> float:
         testbed = self._testbed
         self._commands.note_processes()
-        if testbed.now_s >= self._next_look_s:
+        if testbed.now_s >= self._next_look_s and testbed.poller.real_s >= self._next_look_real_s:
             self._next_look_s = testbed.now_s + self._look_every_s
+            began_s = testbed.poller.real_s
             self._add_starvation()
+            # Nobody waits for a core in skipped time, and a look at a thousand threads is dear.
+            rest_s = (testbed.poller.real_s - began_s) / _MOST_SHARE_OF_LOOKS
+            self._next_look_real_s = began_s + min(rest_s, self._look_every_s)
         return self._unfrozen_s() - self._starved_s
 
     def is_exhausted(self) -> bool:

@@ -61,6 +61,8 @@ class Poller:
         self._started_s = time.monotonic()
         self.now_s = 0.0  # the controller's time since the run began, as of the latest `tick`
         self.skipped_s = 0.0  # how much of that time was skipped, and took no real time
+        self.speed = 1.0
+        self._lost_s = self._paced_at_s = 0.0  # by lower speeds, until the last change; and when
         self.unflushed: dict[Buffered, None] = {}
         self.unacknowledged: set[Wire] = set()
         self.urgent: dict[Buffered, None] = {}
@@ -69,11 +71,18 @@ class Poller:
         self._has_carried_heartbeats = False
         self.is_starting_up = False  # no input has gone in yet
         self.core_waits = CoreWaits()
-        self._waited_at_s = self._kept_up_at_s = 0.0
+        self._waited_at_s = self._kept_up_at_s = self._ticked_at_s = 0.0
 
     def tick(self) -> float:
-        self.now_s = self.real_s + self.skipped_s
+        real_s = time.monotonic() - self._started_s
+        lost_s = self._lost_s + (real_s - self._paced_at_s) * (1 - self.speed)
+        self.now_s, self._ticked_at_s = real_s + self.skipped_s - lost_s, real_s
         return self.now_s
+
+    def set_speed(self, speed: float) -> None:
+        """Makes `now_s` go on at this speed, as the controller's clocks do."""
+        self._lost_s += ((real_s := self.real_s) - self._paced_at_s) * (1 - self.speed)
+        self._paced_at_s, self.speed = real_s, speed
 
     @property
     def real_s(self) -> float:
@@ -143,7 +152,8 @@ class Poller:
         self._kept_up_at_s += spell_s
 
     def _note_keeping_up(self) -> None:
-        real_s = self.tick() - self.skipped_s
+        self.tick()
+        real_s = self._ticked_at_s
         gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s
         # With no heartbeat to hold up, a wait for the core parts nobody, and is only a lag. So is
         # one during the start-up, since the first input waits until the network has settled.

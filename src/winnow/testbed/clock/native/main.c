@@ -42,7 +42,7 @@ struct request {
     enum {
         ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME,
         SHIFT_TIME_OF_DAY, EXPECT_REFUSED_WRITES, TAKE_REFUSED_WRITE, ADOPT_AND_FLUSH_LINES,
-        HAS_LEFT_OUT_A_PROGRAM, BEGIN_A_BUILDS_START, END_A_BUILDS_START,
+        HAS_LEFT_OUT_A_PROGRAM, BEGIN_A_BUILDS_START, END_A_BUILDS_START, LEAVE_REAL_TIME,
     } kind;
     int process, pace, percent; /* if no time is to pass. To ADOPT, the last is `is_targets` */
     int64_t longest_ns;         /* on the controller's clock; or the shift of the day, or a seed */
@@ -64,6 +64,7 @@ static int winnows;         /* Winnow's epoll, which is readable when it has som
 static int stops;           /* readable when some thread has stopped */
 static int64_t rounds_of_stops;
 static int64_t spell_ns; /* how long the looks have waited in vain since all were last asleep */
+static bool needed_real_time; /* a socket did, when a skip was last due */
 static bool has_more_stops; /* the last round of serving them may have left some */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
@@ -131,6 +132,17 @@ static bool skip(int64_t next_ns, int64_t until_ns)
     return next_ns <= until_ns;
 }
 
+/* Clocks may be slowed only where time may be skipped. This skips a nanosecond, so that the run
+ * counts as one with a false clock from now on. */
+static bool leave_real_time(void)
+{
+    if (needed_real_time || *why_not_skipping)
+        return false;
+    if (!*lead_ns && mark_file_time())
+        skip(0, 0);
+    return *lead_ns;
+}
+
 /* Winnow's wait. It ends early if Winnow has something to read, or a port that it may want to call
  * has opened. Returns whether all is still. */
 static bool pass_time(struct request request, int64_t known_listeners)
@@ -175,7 +187,8 @@ static bool pass_time(struct request request, int64_t known_listeners)
             return true;
         int64_t closed_before = closed_listeners;
         require_closed_readers();
-        if (request.kind != SKIP || does_a_socket_need_real_time() || *why_not_skipping) {
+        if (request.kind != SKIP || (needed_real_time = does_a_socket_need_real_time()) ||
+            *why_not_skipping) {
             look_at_ns = end_ns;
             continue;
         }
@@ -264,6 +277,8 @@ static int serve(void)
             answer.is_yes = has_left_out_a_program;
         else if (request.kind == BEGIN_A_BUILDS_START || request.kind == END_A_BUILDS_START)
             is_starting_a_build = request.kind == BEGIN_A_BUILDS_START;
+        else if (request.kind == LEAVE_REAL_TIME)
+            answer.is_yes = leave_real_time();
         else if (request.kind == EXPECT_REFUSED_WRITES)
             expect_refused_writes(request.pace % PACE_COUNT);
         else if (request.kind == TAKE_REFUSED_WRITE)

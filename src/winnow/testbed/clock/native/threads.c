@@ -80,6 +80,8 @@ static struct thread *add(pid_t id)
     thread->process = proc_number(id, "status", "Tgid: %ld");
     struct thread *parent =
         find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
+    if (parent && thread->process == id)
+        parent->group->has_forked = true;
     thread->lead_at_start_ns = *lead_ns;
     thread->pace = parent ? parent->pace : 0;
     thread->flushes_lines = parent && parent->flushes_lines;
@@ -99,7 +101,8 @@ static void forget(pid_t id)
     struct thread *thread = find_thread(id);
     if (thread) {
         note_awake(thread);
-        may_have_signalled = true; /* its parent, and perhaps its children */
+        /* The end of a process is told to its parent, and that of any thread to its children. */
+        may_have_signalled |= id == thread->process || thread->group->has_forked;
         leave_group(thread->group);
         close(thread->stat_file);
         close(thread->bed_file);
@@ -174,6 +177,7 @@ static void begin_call(struct thread *thread)
             find_blocked_refusals(thread->pace);
         break;
     case SYS_exit_group:
+        may_have_signalled = true; /* its other threads are killed */
         is_ending = ends_its_process(thread->id, &call);
         find_blocked_refusals(thread->pace);
         break;
@@ -263,6 +267,7 @@ static void serve_stop(pid_t id, int signal, int event)
         /* Whichever thread made the call now has the process's id, and all others are gone. */
         ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
         struct thread before = *(find_thread(id) ?: add(id));
+        bool had_forked = before.group->has_forked;
         forget(other);
         forget(id);
         forget_timers(id, true);
@@ -274,6 +279,7 @@ static void serve_stop(pid_t id, int signal, int event)
         renewed->lead_at_start_ns = before.lead_at_start_ns;
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;
+        renewed->group->has_forked = had_forked;
         renewed->group->detours = renewed->group->go_seeding = 0;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
@@ -336,6 +342,7 @@ static bool serve_one(pid_t wanted)
     if (id > 0 && WIFSTOPPED(status)) {
         serve_stop(id, WSTOPSIG(status), status >> 16);
     } else if (id > 0) {
+        may_have_signalled |= WIFSIGNALED(status);
         end_report(id);
         forget(id);
         forget_timers(id, false);

@@ -92,6 +92,7 @@ struct group {
     pid_t id;
     struct group *next;
     int thread_count;
+    bool has_forked;
     bool catches_faults;              /* it has a handler for SIGSEGV. See counter.c */
     int64_t cpu_ns, asleep_at_cpu_ns; /* at the latest look; at the latest that found all asleep */
     bool has_known_listeners;         /* it has not run since they were last found to be open */
