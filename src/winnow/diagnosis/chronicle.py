@@ -26,7 +26,8 @@ from winnow.trace.scenarios.lines import Line
 
 # The inputs that change what the tables should say. All others are faults of the control plane.
 CHANGES = {"run", "apply", "undo", "invoke", *(name for name in KINDS if KINDS[name].rewires)}
-_WRITE, _OF_ROLES = MessageClass.WRITE, (MessageClass.CLAIM, MessageClass.GRANT)
+_WRITE = MessageClass.WRITE
+_TELLING = (_WRITE, MessageClass.CLAIM, MessageClass.GRANT)
 _LEAST_QUIET_S = 0.12  # the shortest silence after which the testbed judges a run for the last time
 
 
@@ -70,10 +71,10 @@ class Chronicle:
         self._rest_us = 2e6 * max(trace.summary.quiet_s, _LEAST_QUIET_S)
         self._batching_us = 2e6 * trace.summary.quiet_s
         for position, record in enumerate(trace.records):
-            if isinstance(record, Message):
-                self._take_message(position, record)
-            else:
+            if type(record) is not Message:
                 self._take_other(position, record)
+            elif (message_class := class_of(record.data)) in _TELLING:
+                self._take_message(position, record, message_class)
         self.changes = [step for step in self.steps if step.is_change]
         # A certificate repeats the diagnoses of its logs, so those of older ones must not change.
         if trace.header.follows_real_frames and self._renews_by_habit():
@@ -133,13 +134,14 @@ class Chronicle:
         start = self.settles[before - 1] if before else 0
         return range(start, self.settles[before] if self.settles[before:] else len(self.records))
 
-    def _take_message(self, position: int, message: Message) -> None:
+    def _take_message(
+        self, position: int, message: Message, message_class: MessageClass | None
+    ) -> None:
         if message.source < 0 and message.dest < 0:
             return
-        message_class = class_of(message.data)
         if message_class is _WRITE:
             self._work.append(position)
-        elif message_class in _OF_ROLES:
+        else:
             self.roles[max(message.source, message.dest)].append((position, message))
             if grants_mastership(message.data):
                 generation = SOUTHBOUND.generation_of(message.data)

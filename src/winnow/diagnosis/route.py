@@ -120,21 +120,20 @@ def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
                 turns.append(Turn(position, *fate))
 
     for position, record in enumerate(records):
+        is_due = position == since or record.time_us >= follower.next_expiry_us
+        if type(record) is Message and not (is_due or reordering.switches or reordering.batches):
+            # Nearly all records are such messages, and most of them write nothing.
+            is_followed = record.dest >= 0 and class_of(record.data) in _FOLLOWED
+            if is_followed and record.fate is _DELIVERED:
+                now_s = record.time_us / 1e6
+                if follower.deliver(record.dest, record, now_s):
+                    look(position, now_s)
+            continue
         now_s = record.time_us / 1e6
         if reordering.batches and carry_out(due := reordering.take_due(now_s), now_s):
             look(max(at for at, _ in due), now_s)
         may_differ = position == since or record.time_us >= follower.next_expiry_us
-        if type(record) is Message and not (
-            may_differ or reordering.switches or reordering.batches
-        ):
-            # Nearly all records are such messages, and most of them write nothing.
-            if (
-                record.dest >= 0
-                and record.fate is _DELIVERED
-                and class_of(record.data) in _FOLLOWED
-            ):
-                may_differ = follower.deliver(record.dest, record, now_s)
-        elif type(record) is Message or type(record) is Outcome:
+        if type(record) is Message or type(record) is Outcome:
             sent = records[record.message] if type(record) is Outcome else record
             if type(sent) is Message and sent.dest >= 0 and record.fate is _DELIVERED:
                 ends = sent.dest, ~sent.source

@@ -15,6 +15,7 @@ from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import OutlinedInput, bursts_that_wrote, read_steps
 from winnow.minimize.entries import Original
 from winnow.replay.derive.overlap import may_move
+from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
@@ -45,7 +46,8 @@ class Outline(Struct, frozen=True):
     may_overlap: bool = False  # its long replays are far quicker so (replay/derive/overlap.py)
 
 
-def outline_of(trace: Trace) -> Outline:
+def outline_of(trace: Trace, profile: ControllerProfile | None = None) -> Outline:
+    """Give the `profile` of the trace's study, if there is one, to spare learning it again."""
     trace = as_one_round(trace)
     summary, header = trace.summary, trace.header
     violation = summary.violation
@@ -69,7 +71,7 @@ def outline_of(trace: Trace) -> Outline:
         doubt=summary.doubt,
         seeds=header.seeds,
         diagnosis=diagnosis,
-        rewrites=rewrites_of(trace, diagnosis),
+        rewrites=rewrites_of(trace, diagnosis, profile),
         fair_faults=fair_faults(header.target),
         may_overlap=summary.events >= _FEWEST_EVENTS_TO_OVERLAP and _has_bursts_to_move(steps),
     )

@@ -8,6 +8,7 @@ from winnow.protocols.interface import MessageClass, MessageReader
 from winnow.protocols.openflow import OPENFLOW
 
 PROTOCOLS = {"openflow": OPENFLOW, "p4runtime": P4RUNTIME, "gnmi": GNMI}
+_CLAIM, _GRANT = MessageClass.CLAIM, MessageClass.GRANT  # an enum's members are slow to look up
 ENTRY_WRITES = tuple(each.entry_write for each in PROTOCOLS.values())
 
 
@@ -71,8 +72,8 @@ def class_named(name: str | None) -> MessageClass | None:
 
 
 def claims_mastership(message: bytes) -> bool:
-    return class_of(message) is MessageClass.CLAIM and subtype_of(message) == "master"
+    return class_of(message) is _CLAIM and subtype_of(message) == "master"
 
 
 def grants_mastership(message: bytes) -> bool:
-    return class_of(message) is MessageClass.GRANT and subtype_of(message) == "master"
+    return class_of(message) is _GRANT and subtype_of(message) == "master"

@@ -10,7 +10,7 @@ import struct
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 from typing import Annotated, BinaryIO, TypeVar, overload
 
@@ -204,6 +204,7 @@ class _PackedRecords(Sequence[Record]):
     def __init__(self, blocks: list[Block]) -> None:
         lengths = (_declared_length(block.start(_ARRAY_HEAD.size)) for block in blocks)
         self._starts = list(accumulate(lengths, initial=0))
+        self._positions = range(self._starts[-1])
         self._blocks = blocks
         self._decoded: dict[int, list[Record]] = {}
 
@@ -215,13 +216,19 @@ class _PackedRecords(Sequence[Record]):
     @overload
     def __getitem__(self, position: slice) -> list[Record]: ...
     def __getitem__(self, position: int | slice) -> Record | list[Record]:
-        within = range(len(self))[position]
+        within = self._positions[position]
         if isinstance(within, range):
             return [self[each] for each in within]
         index = bisect_right(self._starts, within) - 1
+        return (self._decoded.get(index) or self._block(index))[within - self._starts[index]]
+
+    def __iter__(self) -> Iterator[Record]:
+        return chain.from_iterable(map(self._block, range(len(self._blocks))))
+
+    def _block(self, index: int) -> list[Record]:
         if index not in self._decoded:
             self._decoded[index] = _decode(self._blocks[index].unpack(), list[Record])
-        return self._decoded[index][within - self._starts[index]]
+        return self._decoded[index]
 
 
 def parse_cover(data: bytes, name: str = "") -> Cover:

@@ -55,6 +55,7 @@ class RecordChecker:
     def __init__(self, header: Header) -> None:
         self._records: list[Record] = []
         self._words = 0
+        self._references: list[tuple[int, int]] = []  # to messages, which may come later
         self._replicas = range(machine_count(header.target))
         self._switches = frozenset(header.topology.switches)
         self._nodes = self._switches | {~replica for replica in self._replicas}
@@ -79,15 +80,15 @@ class RecordChecker:
 
     def finish(self) -> list[Record]:
         records = self._records
-        for position, record in enumerate(records):
-            if type(record) is events.Outcome or type(record) is events.Caught:
-                in_range = 0 <= record.message < len(records)
-                if not in_range or type(records[record.message]) is not Message:
-                    raise _dangling(position)
+        for position, message in self._references:
+            if not 0 <= message < len(records) or type(records[message]) is not Message:
+                raise _dangling(position)
         return records
 
     def _is_sound(self, record: Record, position: int) -> bool:
         match record:
+            case events.Outcome() | events.Caught():
+                self._references.append((position, record.message))
             case events.StateChange():
                 self._words += 2 * len(record.groups)
                 return NO_CAUSE <= record.cause < position and record.replica in self._replicas

@@ -106,10 +106,10 @@ def minimize(
     needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
     check_outputs(out)
     limits = Limits(max_replays, topology, needed_kinds, is_local=True, overlaps=jobs is None)
-    search = Search(outline_of(trace), limits)
+    replayer = Replayer(trace)
+    search = Search(outline_of(trace, replayer.study.profile), limits)
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
-    replayer = Replayer(trace)
     driver = Driver(search, folder, replayer.attempt, out)
     replayer.noise.may_repeat = driver.counter.claim
     if folder.entries:

@@ -112,7 +112,7 @@ class Child:
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 check_fuzzed_inputs(self._trace.header, self._trace.records)
-                outline = outline_of(self._trace)
+                outline = outline_of(self._trace, self._replayer.study.profile)
                 # The coordinator checks the outline against the summary. It would otherwise blame
                 # this worker for the trace's flaw.
                 if outline.original.inputs != self._trace.summary.inputs:

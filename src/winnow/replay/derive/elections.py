@@ -86,7 +86,7 @@ def _restarts(trace: Trace, controller: str) -> Iterator[Edge]:
                 starts[record.line.replica] = record
             elif KINDS[record.line.do].ends_process or record.line.do == "controller-pause":
                 starts.pop(record.line.replica, None)
-        elif type(record) is Message and ~record.source in starts and record.dest >= 0:
+        elif starts and type(record) is Message and ~record.source in starts and record.dest >= 0:
             start = starts.pop(~record.source)
             greeting = Selector(direction="to-switch", replica=~record.source)
             seconds = (record.time_us - start.time_us) / 1e6
@@ -127,7 +127,7 @@ def _elections_of(victory: Selector, process: str, trace: Trace, habits: Habits)
                 outage = outage or record
                 # One that has died claims the switches anew only if it has been elected anew.
                 leader = None if KINDS[line.do].ends_process else leader
-        elif isinstance(record, Message | StateChange) and selects(victory, record):
+        elif isinstance(record, (Message, StateChange)) and selects(victory, record):
             winner = record.replica if isinstance(record, StateChange) else ~record.source
             won, cause = replace(victory, replica=winner), outage or upset
             if winner == leader and not victory.state:

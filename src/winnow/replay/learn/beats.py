@@ -44,25 +44,23 @@ def periodic_labels(
     `events` pairs each event with a label for its type. Events with one label that are sent within
     a few milliseconds of each other count as one occurrence.
     """
-    starts_us: dict[str, dict[tuple[Node, Node], list[int]]] = defaultdict(
-        lambda: defaultdict(list)
-    )
-    latest_us: dict[tuple[str, Node, Node], int] = {}
+    times_us: dict[tuple[str, Node, Node], list[int]] = defaultdict(list)
     for label, event in events:
-        ends = (event.source, event.dest) if isinstance(event, Message) else (event.replica, 0)
-        if event.time_us - latest_us.get((label, *ends), -(10**9)) > 1e6 * WAVE_S:
-            starts_us[label][ends].append(event.time_us)
-        latest_us[label, *ends] = event.time_us
+        if isinstance(event, Message):
+            times_us[label, event.source, event.dest].append(event.time_us)
+        else:
+            times_us[label, event.replica, 0].append(event.time_us)
+    spans: dict[str, list[Span]] = defaultdict(list)
+    for (label, _, _), times in times_us.items():
+        if len(times) > 1:
+            later = [end for start, end in pairwise(times) if end - start > 1e6 * WAVE_S]
+            spans[label] += pairwise([times[0], *later])
     inputs_us = [record.time_us for record in records if type(record) is Input]
     # The start-up is left out, since a controller may send no heartbeats until it is over.
     began_us = next((each.time_us for each in records if type(each) in (Input, Settle)), 0)
     length_us = records[-1].time_us - began_us if records else 0
     return frozenset(
-        label
-        for label, channels in starts_us.items()
-        if _keeps_a_beat(
-            [span for each in channels.values() for span in pairwise(each)], inputs_us, length_us
-        )
+        label for label, some in spans.items() if _keeps_a_beat(some, inputs_us, length_us)
     )
 
 

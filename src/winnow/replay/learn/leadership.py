@@ -35,7 +35,7 @@ def is_shared(trace: Trace) -> bool:
         if type(record) is Settle:
             most = max(Counter(masters.values()).values(), default=0)
             was_shared.append(most < _LEADERS_SHARE * len(masters))
-        elif type(record) is Message and _grants_mastership(record):
+        elif type(record) is Message and record.source >= 0 and grants_mastership(record.data):
             masters[record.source] = record.dest
     return any(was_shared[:1]) or 2 * sum(was_shared) > len(was_shared)
 
@@ -57,17 +57,13 @@ def reigns_over(trace: Trace, switch: int | None) -> Iterator[Reign]:
         if type(record) is Connection and (record.switch, record.replica) == (switch, master):
             now = None
         elif type(record) is Message and record.source == switch:
-            if _grants_mastership(record):
+            if grants_mastership(record.data):
                 now = ~record.dest
             elif ~record.dest == master and class_of(record.data) is MessageClass.GRANT:
                 now = None
         if now != master:
             master = now
             yield Reign(position, master)
-
-
-def _grants_mastership(message: Message) -> bool:
-    return message.source >= 0 and grants_mastership(message.data)
 
 
 def is_unsettling(action: Action) -> bool:

@@ -34,7 +34,7 @@ _PROBES = (
 def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:
     # The end of a trace is where its bug is, and usually its longest stretch without an input.
     records = trace.records[-_RECORDS_SAMPLED:]
-    events = [each for each in records if isinstance(each, Message | StateChange)]
+    events = [each for each in records if isinstance(each, (Message, StateChange))]
     profile = _learn_streams(events, trace.header.target)
     fingerprinter = Fingerprinter(profile)
     named = [(fingerprinter.form_of(event).name, event) for event in events]

@@ -7,6 +7,7 @@ fault may set off another bug, and replay/recorded_bug.py then keeps that hit ou
 from collections.abc import Callable, Iterable
 
 from winnow.diagnosis.record import Diagnosis
+from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.rewrites import (
     calls,
     fatal_call,
@@ -52,9 +53,11 @@ _RULES: tuple[Callable[[FailedRun], Iterable[Rewrite]], ...] = (
 )
 
 
-def rewrites_of(trace: Trace, diagnosis: Diagnosis | None) -> tuple[Rewrite, ...]:
+def rewrites_of(
+    trace: Trace, diagnosis: Diagnosis | None, profile: ControllerProfile | None = None
+) -> tuple[Rewrite, ...]:
     """Returns the strong faults that a failing trace suggests, the likeliest first."""
-    recording = diagnosis and FailedRun(trace, diagnosis)
+    recording = diagnosis and FailedRun(trace, diagnosis, profile)
     if not (recording and recording.steps):
         return ()
     offered = dict.fromkeys(rewrite for rule in _RULES for rewrite in rule(recording))

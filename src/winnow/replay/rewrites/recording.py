@@ -14,7 +14,7 @@ from winnow.diagnosis.chronicle import CHANGES
 from winnow.diagnosis.record import Diagnosis
 from winnow.replay.derive import limits
 from winnow.replay.history import Habits
-from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.learn.fingerprints import ControllerProfile, Fingerprinter
 from winnow.replay.learn.leadership import hurt_switch, is_shared, reigns_over
 from winnow.replay.learn.mishaps import Mishap, can_have_mishaps, suspects_in
 from winnow.replay.learn.profile import learn_profile
@@ -81,8 +81,11 @@ def numbers_of(steps: Iterable[PastInput | None]) -> tuple[int, ...]:
 class FailedRun:
     UNDER_WAY_S = 0.3  # the messages that an input has caused may still be under way for so long
 
-    def __init__(self, trace: Trace, diagnosis: Diagnosis) -> None:
+    def __init__(
+        self, trace: Trace, diagnosis: Diagnosis, profile: ControllerProfile | None = None
+    ) -> None:
         assert trace.summary.violation
+        self._profile = profile
         self.trace, self.target, self.diagnosis = trace, trace.header.target, diagnosis
         self.witness = trace.summary.violation.witnesses[0]
         self.hurt_switch = hurt_switch(trace)
@@ -159,7 +162,7 @@ class FailedRun:
 
     @cached_property
     def fingerprinter(self) -> Fingerprinter:
-        return Fingerprinter(learn_profile(self.trace, self.target.fingerprints))
+        return Fingerprinter(self._profile or learn_profile(self.trace, self.target.fingerprints))
 
     @cached_property
     def store_calls(self) -> StoreCalls:

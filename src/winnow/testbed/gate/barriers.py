@@ -43,7 +43,7 @@ class Barriers:
     def __init__(self) -> None:
         self.queues = Queues(self._delivered)
         self._now = Moment()
-        self._standing: list[Barrier] = []
+        self.standing: list[Barrier] = []
         # Most messages concern no barrier, and are to find that out at once.
         self._near: dict[str, list[Barrier]] = {}  # those that may hold a group of messages
         self._racing: list[Barrier] = []  # those that wait for a message
@@ -53,22 +53,22 @@ class Barriers:
     @property
     def is_releasing(self) -> bool:
         """Whether a held message is about to be delivered, as soon as the controller is idle."""
-        return any(each.holding_since and each.met_at_s is not None for each in self._standing)
+        return any(each.holding_since and each.met_at_s is not None for each in self.standing)
 
     def set_up(self, barrier: Barrier, in_flight: list[SentMessage]) -> None:
-        self._let_stand([*self._standing, barrier])
+        self._let_stand([*self.standing, barrier])
         for message in in_flight:
             if self._stops(barrier, message):
                 self.queues.add_reason(message, barrier)
 
     def _let_stand(self, barriers: list[Barrier]) -> None:
-        self._standing, self._near = barriers, {}
+        self.standing, self._near = barriers, {}
         self._racing = [each for each in barriers if each.first]
 
     def stopping(self, message: SentMessage) -> list[Barrier]:
         if (near := self._near.get(message.group)) is None:
             groups = message.group, ANY_GROUP
-            near = [each for each in self._standing if each.then.group in groups]
+            near = [each for each in self.standing if each.then.group in groups]
             self._near[message.group] = near
         return near and [each for each in near if self._stops(each, message)]
 
@@ -93,19 +93,19 @@ class Barriers:
         An input that runs a command takes effect only at its end, so messages that are already held
         stay held while it runs.
         """
-        met = [each for each in self._standing if each.first is None and each.key.line == line]
+        met = [each for each in self.standing if each.first is None and each.key.line == line]
         for barrier in met if has_taken_effect else ():
             barrier.met_at_s = self._now.now_s
         self._take_down([each for each in met if not each.holding_since])
 
     def tick(self, now: Moment) -> None:
         self._now = now
-        met = [each for each in self._standing if self._may_come_down(each)]
+        met = [each for each in self.standing if self._may_come_down(each)]
         if met:
             self._take_down(met)
             return
         # One at a time, since the message that it frees may be what the next one waits for.
-        for barrier in self._standing:
+        for barrier in self.standing:
             since = barrier.holding_since if barrier.met_at_s is None else None
             if since and has_lapsed(barrier.within_s, since, now):
                 self.lapsed.append(barrier.key)
@@ -126,8 +126,8 @@ class Barriers:
         return self._now.is_still or is_overdue or not barrier.holding_since
 
     def take_all_down(self) -> None:
-        self._take_down(self._standing)
+        self._take_down(self.standing)
 
     def _take_down(self, barriers: list[Barrier]) -> None:
-        self._let_stand([each for each in self._standing if each not in barriers])
+        self._let_stand([each for each in self.standing if each not in barriers])
         self.queues.lift(barriers)

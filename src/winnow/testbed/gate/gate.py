@@ -152,7 +152,9 @@ class Gate:
             self.orders.catches.append((trap.number, position))
             if trap.is_drop:
                 return Fate.LOST
-        reasons: list[Hashable] = [*self._barriers.stopping(message)]
+        reasons: list[Hashable] = []
+        if self._barriers.standing:
+            reasons += self._barriers.stopping(message)
         if trap:
             reasons.append(trap)
         elif self._frozen is not None and channel.source < 0:

@@ -367,10 +367,11 @@ def subject_of(line: Line) -> Hashable:
     The recovery of that thing has the same key, so the two can be paired in a trace.
     """
     failure = FAILURE_OF.get(line.do) or plain_kind_of(line)
-    fields = _fields_for(RECOVERY_OF.get(failure, failure), line)
-    if "a" in fields:  # a link has no direction
+    kind = KINDS[RECOVERY_OF.get(failure, failure)]
+    names = kind.required + kind.optional
+    if "a" in names:  # a link has no direction
         return failure, frozenset((line.a, line.b)), line.a_port
-    return failure, *fields.values(), line.selector
+    return failure, *[getattr(line, name) for name in names], line.selector
 
 
 def kind_of(line: Line, is_at_master: bool) -> str:
