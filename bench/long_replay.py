@@ -2,13 +2,17 @@
 
     python -m bench.long_replay out/corpus --seed 7301 --record
     python -m bench.long_replay out/corpus --cores 1 --ways recorded overlapped
+    python -m bench.long_replay out/corpus --only 'heron*' --ways last --sharing 2
 
 It has a trace for each bug of Kestrel's and of Heron's, which should all come back. Each replay has
-`--cores` of its own, and as many run at once as there are cores for. To time another build, run
-this file from that checkout: `PYTHONPATH=. .venv/bin/python -P ../new/bench/long_replay.py ...`.
+`--cores` of its own, and as many run at once as there are cores for. `--sharing 2` stands for a
+machine that is half as fast. The way "last" keeps only the cause and the last inputs, on all the
+switches. To time another build, run this file from that checkout:
+`PYTHONPATH=. .venv/bin/python -P ../new/bench/long_replay.py ...`.
 """
 
 import argparse
+import json
 import multiprocessing
 import os
 import statistics
@@ -31,6 +35,7 @@ from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
 
 _CASES = [*BUGS, *(f"{bug}-far" for bug in PLOTS), *HERONS_BUGS]
+_LAST_INPUTS = 18
 
 
 class Row(NamedTuple):
@@ -56,8 +61,11 @@ def record(options: argparse.Namespace, case: str) -> None:
 def replay(path: Path, way: str) -> Row:
     replayer = Replayer(read_trace(path))
     whole = Subsequence(replayer.planner.numbers)
+    cause = json.loads(path.with_suffix(".json").read_bytes())["cause"]
+    last = Subsequence(tuple(sorted({*cause, *whole.inputs[-_LAST_INPUTS:]})))
+    ways = {"recorded": whole, "overlapped": replace(whole, overlaps=True), "last": last}
     began_s = time.process_time()
-    attempt = replayer.attempt(replace(whole, overlaps=True) if way == "overlapped" else whole)
+    attempt = replayer.attempt(ways[way])
     python_s = time.process_time() - began_s
     return Row(path.stem, way, attempt.outcome, attempt.seconds, attempt.cpu_s, python_s)
 
@@ -67,12 +75,12 @@ def _take_cores(shares: "Queue[list[int]]") -> None:
     os.sched_setaffinity(0, shares.get())
 
 
-def _pool(cores_each: int) -> ProcessPoolExecutor:
+def _pool(cores_each: int, sharing: int) -> ProcessPoolExecutor:
     cores, shares = sorted(os.sched_getaffinity(0)), multiprocessing.Queue()  # type: ignore[var-annotated]
     count = len(cores) // cores_each
-    for at in range(count):
+    for at in [*range(count)] * sharing:
         shares.put(cores[at * cores_each : (at + 1) * cores_each])
-    return ProcessPoolExecutor(count, initializer=_take_cores, initargs=(shares,))
+    return ProcessPoolExecutor(count * sharing, initializer=_take_cores, initargs=(shares,))
 
 
 def summaries(rows: list[Row]) -> Iterator[str]:
@@ -96,10 +104,11 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", default=_CASES, help="to record")
     parser.add_argument("--only", default="*", help="a pattern for the traces to replay")
     parser.add_argument("--herons-size", choices=SIZES, default="full")
-    parser.add_argument("--ways", nargs="+", choices=("recorded", "overlapped"))
+    parser.add_argument("--ways", nargs="+", choices=("recorded", "overlapped", "last"))
     parser.add_argument("--cores", type=int, default=1, help="for each replay")
+    parser.add_argument("--sharing", type=int, default=1, help="replays on the same cores")
     options = parser.parse_args()
-    with _pool(options.cores) as pool:
+    with _pool(options.cores, options.sharing) as pool:
         if options.record:
             list(pool.map(partial(record, options), options.cases))
             return

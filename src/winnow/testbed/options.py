@@ -50,9 +50,9 @@ class Options(Struct, frozen=True):
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
     # Whether all clocks slow down while a large network overloads the core (pacing/overload.py).
-    # That makes such a replay several times as quick on a slow machine. It is off because a timeout
+    # That makes such a replay up to twice as quick on a slow machine. It is off because a timeout
     # may then not fire that would in real time. A search turns it on for the replays that skip
-    # time. See journal/what-a-replay-waits-for.md.
+    # time. See journal/what-a-replay-costs-at-400-switches.md.
     slows_when_overloaded: bool = False
     # Whether the run is a verdict by itself, and so is unknown unless it had inputs, each of their
     # commands worked, and each invariant had something to judge. It is off for a night's many runs,

@@ -135,3 +135,31 @@ def test_a_tick_costs_no_look_at_the_threads_that_block_in_a_read(bench: Bench) 
     bench.python(_READERS + "for _ in range(200): time.sleep(0.04)")
     counters = Path(f"/proc/{bench.clock.pids[0]}/io").read_text()
     assert int(counters.partition("syscr:")[2].split()[0]) < 200 * 200 / 2
+
+
+def test_a_threads_end_costs_no_look_at_the_threads_that_block_in_a_read(bench: Bench) -> None:
+    code = "for _ in range(200): threading.Thread(target=int).start(); time.sleep(0.04)"
+    bench.python(_READERS + code)
+    counters = Path(f"/proc/{bench.clock.pids[0]}/io").read_text()
+    assert int(counters.partition("syscr:")[2].split()[0]) < 200 * 200 / 2
+
+
+def test_no_time_is_skipped_once_a_threads_end_has_signalled_its_child(bench: Bench) -> None:
+    code = """import ctypes, os, signal, threading
+def work(*_):
+    cued_s, until_s = float(os.read(cue, 99)), time.thread_time() + 0.05
+    while time.thread_time() < until_s: pass
+    print(time.time() - cued_s, flush=True)
+    os._exit(0)
+def fork():
+    if not os.fork():
+        signal.signal(signal.SIGUSR1, work)
+        ctypes.CDLL(None).prctl(1, int(signal.SIGUSR1))  # PR_SET_PDEATHSIG
+        threading.Semaphore(0).acquire()
+    time.sleep(100)
+    os.write(cueing, b"%f" % time.time())
+cue, cueing = os.pipe()
+threading.Thread(target=fork).start()
+time.sleep(200)
+"""
+    assert float(bench.python(code)) <= bench.poller.real_s and bench.poller.skipped_s > 50

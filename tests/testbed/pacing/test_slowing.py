@@ -1,0 +1,98 @@
+"""All clocks slow down while a large network overloads the controller."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import closing
+from types import SimpleNamespace as Fake
+from typing import Any
+
+import pytest
+
+from tests.testbed.clock.bench import Bench
+from winnow.testbed.options import Options
+from winnow.testbed.pacing.overload import SLOW_SPEED, OverloadRelief
+
+
+@pytest.fixture
+def large() -> Any:
+    clock = Fake(speeds={})
+    clock.set_common_speed = lambda speed: setattr(clock, "speed", speed)
+    clock.speed = 1
+    return Fake(
+        topology=Fake(switches=range(400)),
+        options=Options(slows_when_overloaded=True),
+        target=Fake(check=Fake(grace_s=2.0)),
+        poller=Fake(now_s=0.0, is_starting_up=False),
+        recording=Fake(events=0),
+        policy=Fake(orders=Fake(timers=[])),
+        clock=clock,
+    )
+
+
+def speed_after(deployment: Any, busy_s: float, events: int, then_rests: bool = False) -> float:
+    relief = OverloadRelief(deployment)
+    relief.look(is_still=True)
+    deployment.poller.now_s += busy_s
+    deployment.recording.events += events
+    relief.look(is_still=False)
+    if then_rests:
+        relief.look(is_still=True)
+    return float(deployment.clock.speed)
+
+
+def test_only_a_long_spell_with_many_messages_is_slowed(large: Any) -> None:
+    spells = (0.5, 5000), (0.05, 5000), (0.5, 50)
+    assert [speed_after(large, *each) for each in spells] == [SLOW_SPEED, 1, 1]
+
+
+def test_a_rest_ends_it_and_so_does_a_spell_as_long_as_grace(large: Any) -> None:
+    assert speed_after(large, 0.5, 5000, then_rests=True) == speed_after(large, 2.5, 5000) == 1
+
+
+def test_the_clocks_of_an_election_that_is_being_decided_are_left_alone(large: Any) -> None:
+    large.policy.orders.timers = ["an order"]
+    assert speed_after(large, 0.5, 5000) == 1
+
+
+def test_a_small_network_is_never_slowed(large: Any) -> None:
+    large.topology.switches = range(16)
+    assert speed_after(large, 0.5, 5000) == 1
+
+
+def test_no_run_is_slowed_unless_it_asks(large: Any) -> None:
+    large.options = Options()
+    assert speed_after(large, 0.5, 5000) == 1
+
+
+@pytest.fixture
+def bench() -> Iterator[Bench]:
+    with closing(Bench()) as bench:
+        yield bench
+
+
+_WORK = """import time
+began = time.monotonic(), time.time()
+until_s = time.thread_time() + 0.3
+while time.thread_time() < until_s: pass
+print(max(time.monotonic() - began[0], time.time() - began[1]))
+"""
+
+
+def test_a_program_and_winnow_lose_the_same_time_and_the_run_is_not_in_real_time(
+    bench: Bench,
+) -> None:
+    bench.clock.start()
+    process, poller = bench.start(sys.executable, "-c", _WORK), bench.poller
+    bench.clock.set_common_speed(SLOW_SPEED)
+    assert poller.skipped_s > 0
+    began_s, began_real_s = poller.tick(), poller.real_s
+    its_s, skipped_s = float(bench.finish(process)), poller.skipped_s
+    winnows_s, real_s = poller.tick() - began_s, poller.real_s - began_real_s
+    assert 0.3 * SLOW_SPEED * 0.9 < its_s < winnows_s < real_s / 2 + skipped_s
+
+
+def test_a_run_in_real_time_is_not_slowed(bench: Bench) -> None:
+    bench.clock.start(real_time=True, sets_speeds=True)
+    process = bench.start(sys.executable, "-c", _WORK)
+    bench.clock.set_common_speed(SLOW_SPEED)
+    assert float(bench.finish(process)) >= 0.3 and bench.poller.skipped_s == 0
