@@ -1,6 +1,7 @@
 """Programs in which some thread always has work. No time may be skipped for any of them.
 
-    python -m bench.false_skips 10     # seconds for each
+    python -m bench.false_skips 10         # seconds for each
+    python -m bench.false_skips 10 300     # beside so many threads that block in a read
 
 The timekeeper is made to look as often as it can. Run it on a busy machine too.
 """
@@ -18,6 +19,11 @@ from winnow.testbed.system.poller import Poller
 _IMPORTS = "import os, queue, select, signal, socket, subprocess, tempfile, threading\n"
 _TCP = """server = socket.create_server(("127.0.0.1", 0))
 one = socket.create_connection(server.getsockname()); other = server.accept()[0]
+"""
+_CROWD = """server, crowd = socket.create_server(("127.0.0.1", 0)), []
+for _ in range({}):
+    crowd.append(socket.create_connection(server.getsockname()))
+    threading.Thread(target=server.accept()[0].recv, args=(1,)).start()
 """
 _PING_PONG = """end = one if os.fork() else other
 end.settimeout(1000); end is one and end.send(b"x")
@@ -50,11 +56,11 @@ while True: os.pwrite(file.fileno(), b"x", 0); os.fsync(file.fileno())""",
 }
 
 
-def main(seconds: float) -> None:
+def main(seconds: float, crowd: int) -> None:
     for name, code in PROGRAMS.items():
         with closing(Poller()) as poller, closing(SkippingClock(poller)) as clock:
             clock.start()
-            command = (sys.executable, "-c", _IMPORTS + code)
+            command = (sys.executable, "-c", _IMPORTS + _CROWD.format(crowd) * bool(crowd) + code)
             process = Process(command, os.environ, Path(), poller, clock)
             waits, skips, end_s = 0, 0, time.monotonic() + seconds
             while time.monotonic() < end_s:
@@ -67,4 +73,4 @@ def main(seconds: float) -> None:
 
 
 if __name__ == "__main__":
-    main(float(sys.argv[1]))
+    main(float(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 0)

@@ -131,6 +131,25 @@ print(len(took_s), sum(took_s))
     assert served == "4" and float(took_s) <= bench.poller.real_s and bench.poller.skipped_s > 50
 
 
+def test_no_stop_is_lost_and_no_work_is_skipped_in_a_crowd_of_threads(bench: Bench) -> None:
+    """Their timers fall due together, so that one signal stands for many stops."""
+    code = """
+def tick():
+    for beat in range(1, 21):
+        time.sleep(max(began_s + 10 * beat - time.time(), 0))
+        until_s = time.thread_time() + 0.001
+        while time.thread_time() < until_s: pass
+        late_s.append(time.time() - began_s - 10 * beat)
+began_s, late_s = time.time(), []
+tickers = [threading.Thread(target=tick) for _ in range(8)]
+for each in tickers: each.start()
+for each in tickers: each.join()
+print(len(late_s), max(late_s))
+"""
+    ticks, late_s = bench.python(_READERS.replace("200", "300") + code).split()
+    assert ticks == "160" and float(late_s) <= bench.poller.real_s < bench.poller.skipped_s
+
+
 def test_a_tick_costs_no_look_at_the_threads_that_block_in_a_read(bench: Bench) -> None:
     bench.python(_READERS + "for _ in range(200): time.sleep(0.04)")
     counters = Path(f"/proc/{bench.clock.pids[0]}/io").read_text()

@@ -3,6 +3,7 @@
 #include "timekeeper.h"
 
 #include <fcntl.h>
+#include <signal.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/shm.h>
@@ -60,9 +61,25 @@ int64_t now_ns(void)
     return real_ns(CLOCK_MONOTONIC) + *lead_ns;
 }
 
+static clockid_t cpu_clock_of(pid_t process)
+{
+    return ~(unsigned)process << 3 | 2; /* the id that clock_getcpuclockid would give */
+}
+
 int64_t cpu_time_ns(pid_t process)
 {
-    return real_ns(~(unsigned)process << 3 | 2); /* the id that clock_getcpuclockid would give */
+    return real_ns(cpu_clock_of(process));
+}
+
+/* The kernel adds up the CPU times of a process's threads at each reading, unless a timer runs on
+ * that clock: it then keeps the total. So this sets one that is never due. */
+bool keep_cpu_total(pid_t process, timer_t *timer)
+{
+    struct sigevent ignored = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGURG};
+    if (timer_create(cpu_clock_of(process), &ignored, timer))
+        return false;
+    timer_settime(*timer, 0, &(struct itimerspec){.it_value = as_timespec(NEVER / 64)}, NULL);
+    return true;
 }
 
 bool is_skipping_clock(clockid_t clock)

@@ -34,6 +34,11 @@
 #define LONGEST_LOOK_NS 2000000
 #define LOOKS_IN_A_SPELL 64
 #define RAREST_LOOK_NS 8000000
+/* One signal may stand for several stops, and names only the first. To ask for any others, a
+ * *sweep*, makes the kernel walk over all threads. With a crowd of them it waits for a moment, and
+ * for longer if a look has found them all asleep by then, as after most ticks of a timer. */
+#define SWEEP_WITHIN_NS 200000
+#define SWEEP_AFTER_SLEEP_NS 5000000
 /* How much more time it may spend on those looks than it has skipped, before it gives up. */
 #define MOST_LOST_NS (2 * SECOND_NS)
 
@@ -65,7 +70,7 @@ static int stops;           /* readable when some thread has stopped */
 static int64_t rounds_of_stops;
 static int64_t spell_ns; /* how long the looks have waited in vain since all were last asleep */
 static bool needed_real_time; /* a socket did, when a skip was last due */
-static bool has_more_stops; /* the last round of serving them may have left some */
+static int64_t sweep_at_ns = NEVER, swept_at_ns; /* in real time. The first is 0 if one is due at once */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
 static int64_t wake_the_due(int64_t now, int64_t just_skipped_ns)
@@ -80,13 +85,20 @@ static int64_t wake_the_due(int64_t now, int64_t just_skipped_ns)
 static bool serve_threads(int descriptor, int64_t now, int64_t until_ns)
 {
     int64_t left_ns = earlier(until_ns, wake_the_due(now, 0)) - now;
-    struct timespec timeout = as_timespec(left_ns > 0 && !has_more_stops ? left_ns : 0);
+    left_ns = earlier(left_ns, sweep_at_ns - (now - *lead_ns));
+    struct timespec timeout = as_timespec(left_ns > 0 ? left_ns : 0);
     struct pollfd watched[] = {{stops, POLLIN}, {descriptor, POLLIN}};
     ppoll(watched, COUNT_OF(watched), &timeout, NULL);
-    if (watched[0].revents || has_more_stops) {
+    if (watched[0].revents) {
         struct signalfd_siginfo first = {0};
         (void)!read(stops, &first, sizeof first);
-        has_more_stops = serve_stops(first.ssi_pid);
+        bool may_wait = first.ssi_pid && serve_one(first.ssi_pid) && thread_count > CROWD_THREADS;
+        sweep_at_ns = may_wait ? earlier(sweep_at_ns, real_ns(CLOCK_MONOTONIC) + SWEEP_WITHIN_NS) : 0;
+        rounds_of_stops++;
+    }
+    if (sweep_at_ns != NEVER && (!sweep_at_ns || sweep_at_ns <= real_ns(CLOCK_MONOTONIC))) {
+        sweep_at_ns = serve_all_stops() ? 0 : NEVER;
+        swept_at_ns = now - *lead_ns;
         rounds_of_stops++;
     }
     return watched[1].revents;
@@ -113,8 +125,14 @@ static bool has_news(void)
 static bool is_still(bool is_to_skip)
 {
     int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
-    if (has_more_stops || !are_all_asleep(has_news))
+    /* A paused thread that SIGCONT has woken looks as it did before, so only a sweep finds it. */
+    bool needs_a_sweep = sweep_at_ns != NEVER && (may_have_signalled || may_wake_unseen);
+    if (!sweep_at_ns || needs_a_sweep || !are_all_asleep(has_news)) {
+        sweep_at_ns = needs_a_sweep ? 0 : sweep_at_ns;
         return false; /* this is not counted, or a long start-up would seem to lose time */
+    }
+    if (sweep_at_ns < swept_at_ns + SWEEP_AFTER_SLEEP_NS)
+        sweep_at_ns = swept_at_ns + SWEEP_AFTER_SLEEP_NS;
     spell_ns = 0;
     if (is_to_skip)
         count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);

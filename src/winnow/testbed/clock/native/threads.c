@@ -48,7 +48,8 @@ static struct group *join_group(pid_t process)
         *group = (struct group){process, groups, .catches_faults = is_catching_faults(process)};
         groups = group;
     }
-    group->thread_count++;
+    if (++group->thread_count == CROWD_THREADS && !group->has_cpu_timer)
+        group->has_cpu_timer = keep_cpu_total(process, &group->cpu_timer);
     return group;
 }
 
@@ -60,6 +61,8 @@ static void leave_group(struct group *group)
     while (*link != group)
         link = &(*link)->next;
     *link = group->next;
+    if (group->has_cpu_timer)
+        timer_delete(group->cpu_timer);
     free(group);
 }
 
@@ -335,7 +338,7 @@ static void serve_stop(pid_t id, int signal, int event)
 }
 
 /* False if no such thread has stopped or ended. */
-static bool serve_one(pid_t wanted)
+bool serve_one(pid_t wanted)
 {
     int status;
     pid_t id = waitpid(wanted, &status, __WALL | WNOHANG);
@@ -350,13 +353,9 @@ static bool serve_one(pid_t wanted)
     return id > 0;
 }
 
-/* One signal may stand for several stops, and names only the first. To ask for that one spares the
- * kernel a walk over all threads. Those on other cores may keep stopping. So this makes one round,
- * and says if more may be left. */
-bool serve_stops(pid_t first)
+/* Threads on other cores may keep stopping. So this makes one round, and says if more may be left. */
+bool serve_all_stops(void)
 {
-    if (first)
-        serve_one(first);
     for (int round = 0; round <= thread_count; round++)
         if (!serve_one(-1))
             return false;

@@ -41,6 +41,7 @@
 
 #define SECOND_NS 1000000000L
 #define NEVER INT64_MAX
+#define CROWD_THREADS 256 /* so many that a walk of the kernel's over them all is dear */
 #define BORROWED_STACK_BYTES 128
 #define SYSCALL_INSTRUCTION 0x050f
 #define ON_A_DETOUR 0x57a7d370 /* as a sixth argument. See detours.c */
@@ -92,7 +93,8 @@ struct group {
     pid_t id;
     struct group *next;
     int thread_count;
-    bool has_forked;
+    bool has_forked, has_cpu_timer;
+    timer_t cpu_timer;
     bool catches_faults;              /* it has a handler for SIGSEGV. See counter.c */
     int64_t cpu_ns, asleep_at_cpu_ns; /* at the latest look; at the latest that found all asleep */
     bool has_known_listeners;         /* it has not run since they were last found to be open */
@@ -176,6 +178,7 @@ bool make_clock(void);
 int64_t real_ns(clockid_t clock);
 int64_t now_ns(void);
 int64_t cpu_time_ns(pid_t process);
+bool keep_cpu_total(pid_t process, timer_t *timer);
 bool is_skipping_clock(clockid_t clock);
 int64_t shared_length_ns(int pace, int64_t own_ns);
 int64_t reading_of(int pace, clockid_t clock);
@@ -224,7 +227,8 @@ struct group *find_group(pid_t process);
 struct thread *find_thread(pid_t id);
 bool was_ever_ours(pid_t id);
 bool adopt(pid_t process, int pace, bool flushes_lines, bool is_targets, uint64_t seed);
-bool serve_stops(pid_t first);
+bool serve_one(pid_t wanted);
+bool serve_all_stops(void);
 
 /* sleep.c */
 extern int64_t asleep_at_cpu_ns;
