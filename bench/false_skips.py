@@ -21,6 +21,7 @@ _TCP = """server = socket.create_server(("127.0.0.1", 0))
 one = socket.create_connection(server.getsockname()); other = server.accept()[0]
 """
 _CROWD = """server, crowd = socket.create_server(("127.0.0.1", 0)), []
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])  # or it would kill the crowd's process
 for _ in range({}):
     crowd.append(socket.create_connection(server.getsockname()))
     threading.Thread(target=server.accept()[0].recv, args=(1,)).start()

@@ -67,7 +67,8 @@ def replay(path: Path, way: str) -> Row:
     began_s = time.process_time()
     attempt = replayer.attempt(ways[way])
     python_s = time.process_time() - began_s
-    return Row(path.stem, way, attempt.outcome, attempt.seconds, attempt.cpu_s, python_s)
+    outcome = attempt.cause.value if attempt.cause else attempt.outcome
+    return Row(path.stem, way, outcome, attempt.seconds, attempt.cpu_s, python_s)
 
 
 def _take_cores(shares: "Queue[list[int]]") -> None:
