@@ -25,6 +25,7 @@ nav:
       - docs/images.md
       - docs/networks.md
       - docs/routers.md
+      - docs/labs.md
       - docs/p4runtime.md
       - docs/policy.md
       - docs/farm.md

@@ -23,7 +23,11 @@ from winnow.farm.messages import Fuzzed
 from winnow.farm.model.jobs import CampaignPlan
 from winnow.fixes.comparable import comparable_build
 from winnow.onboarding.compose import ComposeFile
+from winnow.testbed.options import Options
+from winnow.testbed.recorder import record
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import read_trace
+from winnow.trace.output import output_of
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.image_keys import ENTRY_POINT
@@ -224,6 +228,45 @@ services:
     assert process.image and [*process.image.mounts.values()] == ["{here}/etc", "{data_dir}/data"]
     for word in ("restart", "TAG", "PASSWORD", "7000-7010", "docker.sock"):
         assert any(word in each for each in compose.left_out), word
+
+
+def test_the_replicas_networks_and_rights_of_a_compose_file_are_kept(
+    made: Path, tmp_path: Path
+) -> None:
+    def service(script: str, *networks: str) -> dict[str, object]:
+        script = f"import socket, time\n{script}\ntime.sleep(1000)"
+        return {"image": "toy", "command": ["-c", script], "networks": networks}
+
+    call = "print('said', socket.socket().connect_ex(('store', 5000)) == 0, flush=True)"
+    admin = "socket.socket(socket.AF_PACKET, socket.SOCK_RAW)\n"
+    admin += "assert open('/proc/sys/net/ipv4/ip_default_ttl').read() == '9\\n'\n"
+    after = {"depends_on": ["store"]}
+    services = {
+        "near": service(call, "back") | after | {"deploy": {"replicas": 2}},
+        "far": service(admin + call, "front") | after | {"cap_add": ["NET_ADMIN"]},
+        "store": service("s = socket.create_server(('', 5000))", "back") | {"expose": [5000]},
+    }
+    services["far"]["sysctls"] = ["net.ipv4.ip_default_ttl=9"]
+    (tmp_path / "compose.yaml").write_text(json.dumps({"services": services}))
+    (tmp_path / "toy.tar").symlink_to(made / "docker.tar")
+    text = ComposeFile(tmp_path / "compose.yaml", tmp_path).target_text(1)
+    (tmp_path / "target.toml").write_text(text.replace("needs =", 'ready.log = "said"\nneeds ='))
+    record(load_target(tmp_path), load_topology("none"), [], tmp_path / "run.trace", Options())
+    trace = read_trace(tmp_path / "run.trace")
+    assert trace.summary.outcome.ending == "clean"
+    said = sorted(each.text for each in output_of(trace))
+    assert said == ["far: said False", "near: said True", "near: said True"]
+
+
+def test_an_entry_point_may_become_another_user_on_a_worker(made: Path, tmp_path: Path) -> None:
+    script = "os.chown('/tmp', 77, 77); os.setgroups([77]); os.setgid(77); os.setuid(77)"
+    keys = f'image = "{made}/oci.tar"\ncommand = {json.dumps(_toy_after(script))}'
+    (tmp_path / "target.toml").write_text(keys)
+    plan = CampaignPlan(_loaded(tmp_path), load_topology("tree:3"))
+    (tmp_path / "worker").mkdir()
+    outcome = asyncio.run(_fuzz_on_a_worker(plan, tmp_path / "worker"))
+    assert isinstance(outcome, Fuzzed), outcome
+    assert outcome.events and not (outcome.invariant or outcome.unjudged)
 
 
 def test_images_of_like_names_stay_apart_and_a_migration_is_no_process(tmp_path: Path) -> None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from winnow.fuzz.terrain import Spot
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.layout import FIRST_CENTRAL, Layout, machine_count
 from winnow.trace.targets.processes import ProcessSpec
 from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
@@ -67,10 +67,15 @@ def narrowed(line: Line, target: Target, switch: int | None, chance: random.Rand
 
 def at_a_router(line: Line, target: Target, spot: Spot, chance: random.Random) -> Line | None:
     """The same for a target with routers, where the only peer at hand is the spot's neighbour."""
-    fair_game = _not_spared(line, target.processes)
+    layout, machine = Layout(target), spot.switch
+    if target.machines and line.replica is not None and chance.random() < _OTHER_MACHINE_SHARE:
+        machine = chance.randrange(FIRST_CENTRAL, machine_count(target))
+        line = replace(line, replica=machine)
+    processes = target.processes if machine is None else layout.processes_on(machine)
+    fair_game = _not_spared(line, processes)
     if not (fair_game and suits_routers(line)):
         return None
-    if len(fair_game) < len(target.processes):
+    if len(fair_game) < len(processes):
         line = replace(line, process=chance.choice(fair_game))
     choices: dict[str, list[object]] = {
         # A port says which process is meant, and a process without one has no messages.

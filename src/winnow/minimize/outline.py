@@ -44,6 +44,7 @@ class Outline(Struct, frozen=True):
     rewrites: tuple[Rewrite, ...] = ()  # strong faults to try in the place of its accidents
     fair_faults: FairFaults = FairFaults()
     may_overlap: bool = False  # its long replays are far quicker so (replay/derive/overlap.py)
+    is_of_a_lab: bool = False
 
 
 def outline_of(trace: Trace, profile: ControllerProfile | None = None) -> Outline:
@@ -74,6 +75,7 @@ def outline_of(trace: Trace, profile: ControllerProfile | None = None) -> Outlin
         rewrites=rewrites_of(trace, diagnosis, profile),
         fair_faults=fair_faults(header.target),
         may_overlap=summary.events >= _FEWEST_EVENTS_TO_OVERLAP and _has_bursts_to_move(steps),
+        is_of_a_lab=bool(header.target.nodes),
     )
 
 

@@ -50,7 +50,9 @@ class Workbench:
         # A user's own invariant may ask for things that only the whole network has.
         is_users_own = outline.original.violation.witnesses[0].kind in ("custom", "command")
         switches = len(outline.topology.switches)
-        self.shrinks_topology = shrinks_topology and switches > 1 and not is_users_own
+        # And the configuration of a lab's router counts on all the others, such as a reflector.
+        is_needed_whole = is_users_own or outline.is_of_a_lab
+        self.shrinks_topology = shrinks_topology and switches > 1 and not is_needed_whole
         self.effort = effort_for(outline)
         self.outline = outline
         self.pacing = Pacing(outline)

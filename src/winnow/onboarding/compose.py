@@ -30,6 +30,7 @@ _VARIABLE = regex.compile(
     r"(?(DEFINE)(?P<balanced>(?:[^{}]|\{(?&balanced)\})*+))"
 )
 _SIGNS_IN_A_FILES_NAME = str.maketrans("/:", "+=")  # no image's name has these, so no two collide
+_OVER_A_NETWORK = ("NET_ADMIN", "NET_RAW", "NET_BROADCAST")
 _PORT = re.compile(r"(?:.*:)?(\d+)(?:/tcp|/udp)?")
 
 
@@ -46,6 +47,12 @@ class _Service(Struct):
     volumes: list[str | dict[str, Any]] = []
     depends_on: list[str] | dict[str, dict[str, Any] | None] = []
     healthcheck: dict[str, Any] = {}
+    deploy: dict[str, Any] = {}
+    scale: str = "1"
+    networks: list[str] | dict[str, dict[str, Any] | None] = []
+    cap_add: list[str] = []
+    privileged: str = ""
+    sysctls: dict[str, str] | list[str] = {}
 
 
 class ComposeFile:
@@ -66,9 +73,11 @@ class ComposeFile:
         for name, table in tables.items():
             if others := [key for key in table if key not in _Service.__struct_fields__]:
                 self.left_out.append(f"{name}: {', '.join(others)}")
-        self.left_out += [
-            key for key in ("networks", "configs", "secrets", "include") if key in whole
-        ]
+        self.left_out += [key for key in ("configs", "secrets", "include") if key in whole]
+        if isinstance(networks := whole.get("networks"), dict):
+            self.left_out += [
+                f"the settings of the network {it}" for it in networks if networks[it]
+            ]
 
     def _leave_out_what_runs_once(self) -> None:
         """A process that exits has crashed, so such a service cannot be one."""
@@ -89,14 +98,23 @@ class ComposeFile:
         listeners = [name for name in ports if ports[name] & {*OPENFLOW_PORTS}]
         needed = {name for each in self._services.values() for name in each.depends_on}
         controller = (listeners or [name for name in ports if name not in needed] or [*ports])[0]
-        if not listeners:
+        has_openflow = listeners or re.search("6653|6633|(?i:openflow)", str(self._services))
+        if not has_openflow:
+            self.left_out.append(
+                "no service lists port 6653, so no switch calls one, and only crashes are judged "
+                "(add your invariants, or list that port)"
+            )
+        elif not listeners:
             self.left_out.append(f"no service lists port 6653, so {controller} is taken to have it")
         self.left_out += [f"{name}: switches call only {controller}" for name in listeners[1:]]
         port = next((each for each in OPENFLOW_PORTS if each in ports[controller]), 6653)
         ports[controller].discard(port)
+        replicas = replicas if replicas > 1 else self._copies_of(controller)
         document: dict[str, Any] = {"name": self._folder.name, "replicas": replicas}
-        document["openflow"] = {"port": port}
-        if machines := {_plain(name): 1 for name in ports if name != controller}:
+        document["openflow"] = {"port": port} if has_openflow else {"own_switches": True}
+        if not has_openflow:
+            document["check"] = {"invariants": ["crash", "exception"]}
+        if machines := {_plain(it): self._copies_of(it) for it in ports if it != controller}:
             document["machines"] = machines
         processes = [self._process(name, ports[name], name == controller) for name in ports]
         notes = [f"Written from {self._path.name}. docs/images.md explains the keys."]
@@ -123,13 +141,52 @@ class ComposeFile:
             "ports": {f"{_plain(name)}_{port}": {"port": port} for port in sorted(ports)},
             "mounts": dict(filter(None, (self._mount(name, each) for each in service.volumes))),
             "ready": self._readiness(name),
+            "net_admin": self._is_admin(name),
+            "sysctls": self._sysctls_of(name),
+            "networks": self._networks_of(name),
         }
         return {key: value for key, value in table.items() if value}
+
+    def _copies_of(self, name: str) -> int:
+        service = self._services[name]
+        self.left_out += [f"{name}: deploy.{key}" for key in service.deploy if key != "replicas"]
+        count = self._filled(name, str(service.deploy.get("replicas", service.scale)))
+        if not re.fullmatch("[1-9][0-9]?", count):
+            raise BadInputError(f'{self._path}: {name} has "{count}" replicas (give 1 or more)')
+        if count != "1":
+            self.left_out.append(f"{name}: its name leads others only to the first of its replicas")
+        return int(count)
+
+    def _is_admin(self, name: str) -> bool:
+        service = self._services[name]
+        rights = {each.upper().removeprefix("CAP_") for each in service.cap_add}
+        rights |= {"ALL"} if _is_true(service.privileged) else set()
+        beyond = sorted(rights - {*_OVER_A_NETWORK, "NET_BIND_SERVICE"})
+        self.left_out += [f"{name}: the capability {it}, beyond its network" for it in beyond]
+        return not rights.isdisjoint({*_OVER_A_NETWORK, "SYS_ADMIN", "ALL"})
+
+    def _sysctls_of(self, name: str) -> dict[str, str]:
+        written = self._services[name].sysctls
+        if isinstance(written, list):
+            written = dict(each.partition("=")[::2] for each in written)
+        kept = {key: self._filled(name, it) for key, it in written.items() if key[:4] == "net."}
+        self.left_out += [f"{name}: the sysctl {key}" for key in written if key not in kept]
+        return kept
+
+    def _networks_of(self, name: str) -> list[str]:
+        if not any(each.networks for each in self._services.values()):
+            return []
+        networks = self._services[name].networks
+        if len(networks) > 1:
+            self.left_out.append(f"{name}: it has one interface and address for all its networks")
+        for network, settings in networks.items() if isinstance(networks, dict) else ():
+            self.left_out += [f"{name}: its {key} on {network}" for key in settings or ()]
+        return [*networks] or ["default"]
 
     def _image_file(self, name: str) -> str:
         service, project = self._services[name], self._path.resolve().parent.name.lower()
         image = self._filled(name, service.image) or f"{project}-{name}"
-        file = quote(image, safe="/:@").translate(_SIGNS_IN_A_FILES_NAME) + ".tar"
+        file = image_file(image)
         if not (self._folder / file).exists():
             verb = "build" if service.build is not None else "pull"
             get = shlex.join(["docker", "compose", "-f", str(self._path), verb, name])
@@ -217,6 +274,10 @@ class ComposeFile:
             return self._filled(name, found["default"] or "")
 
         return str(_VARIABLE.sub(value_of, text))
+
+
+def image_file(image: str) -> str:
+    return quote(image, safe="/:@").translate(_SIGNS_IN_A_FILES_NAME) + ".tar"
 
 
 def _is_true(written: object) -> bool:

@@ -176,7 +176,7 @@ class Deployment:
             options.orders_timers,
             wiring.is_private,
             options.notes_opened_files,
-            workspace.clock_file if target.images else None,
+            workspace.clock_file if target.images or target.nodes else None,
             lambda: workspace.needs_an_overlay,
         )
         workspace.freeze_build(self.namespaces, self.clock)

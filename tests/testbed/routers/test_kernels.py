@@ -341,7 +341,7 @@ reach = [{ traffic = "tcp:23", expect = "block" }, { expect = "reach" }]"""
         (TARGET % ("{% for %}", ""), {}, "ring:2", '"start.sh" under .* cannot be filled in'),
         (TARGET.replace('"start.sh"', '"../x"') % ("", ""), {}, "ring:2", "is no file name"),
         (TARGET % ("", ""), {}, "none", "give a topology with some"),
-        (TARGET % ("", ""), {}, "ring:250", "switch 250 cannot be a router"),
+        (TARGET % ("", ""), {}, "ring:501", "switch 501 cannot be a router"),
         (TARGET % ("", ""), {"do": "host-send", "host": "h1", "to": "h2"}, "ring:2", "cannot have"),
         (TARGET % ("", ""), {"do": "partition", "replica": 0}, "ring:2", "no replica 0"),
         (TARGET % ("", ""), {"do": "partition", "replica": "master"}, "ring:2", "no router is"),

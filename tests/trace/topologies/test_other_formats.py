@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.testbed.faults.routers import AS_A_VERDICT, SETTLE, router, run, verdict_of
@@ -63,7 +64,10 @@ def written(folder: Path, name: str, text: str) -> str:
 @pytest.mark.parametrize("name", DRAWINGS)
 def test_each_format_gives_the_same_network_however_it_is_saved(tmp_path: Path, name: str) -> None:
     for text in (DRAWINGS[name], "\ufeff" + DRAWINGS[name].replace("\n", "\r\n")):
-        assert load_topology(written(tmp_path, name, text)) == TWO_LINKS
+        topology = load_topology(written(tmp_path, name, text))
+        assert replace(topology, lab=UNSET) == TWO_LINKS
+        names = topology.lab and [each.name for each in topology.lab.routers]
+        assert names == (["east", "west"] if name.endswith("yml") else UNSET)
 
 
 @pytest.mark.parametrize("name", [name for name in DRAWINGS if not name.endswith("yml")])

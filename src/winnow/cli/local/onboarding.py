@@ -1,5 +1,6 @@
 """The commands `winnow init`, `winnow install` and `winnow check`, which set a new target up."""
 
+import re
 import shlex
 from pathlib import Path
 from typing import Annotated
@@ -14,6 +15,7 @@ from winnow.onboarding.examples import copy_example
 from winnow.onboarding.template import target_text
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover, read_trace_bytes
+from winnow.trace.flaws import read_text
 from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
 app = typer.Typer()
@@ -23,6 +25,7 @@ app = typer.Typer()
     epilog=example(
         "winnow init",
         "winnow init --example frr",
+        "winnow init --from lab.clab.yml",
         "winnow init --from compose.yaml",
         "winnow init my-target -- my-controller --listen 127.0.0.1:{openflow_port}",
     )
@@ -34,8 +37,12 @@ def init(
     ] = None,
     replicas: Annotated[int, typer.Option(min=1, max=64, metavar="N", help="Copies to run.")] = 1,
     source: Annotated[
-        Path | None, typer.Option("--from", metavar="FILE", help="Take a Compose file's services.")
+        Path | None,
+        typer.Option("--from", metavar="FILE", help="Take over a containerlab or Compose file."),
     ] = None,
+    uses_images: Annotated[
+        bool, typer.Option(" /--no-images", help="Run a lab with this machine's own programs.")
+    ] = True,
     name: Annotated[
         str, typer.Option("--example", metavar="NAME", help="Copy out Winnow's own targets/NAME.")
     ] = "",
@@ -51,28 +58,44 @@ def init(
     path = folder if folder.suffix == ".toml" else folder / "target.toml"
     left_out: list[str] = []
     to_save: list[str] = []
+    to_mend: list[str] = []
+    texts: dict[Path, str] = {}
+    words = ["winnow", "check", str(path)]
     if source is None:
-        written = target_text(path.resolve().parent.name, command or (), replicas)
+        texts[path] = target_text(path.resolve().parent.name, command or (), replicas)
+    elif re.search(r"""(?m)^(\{.*)?["']?(topology|nodes)["']? *:""", read_text(source, "YAML")):
+        from winnow.onboarding.lab import LabImport
+
+        lab = LabImport(source, path.parent, uses_images)
+        texts = {path.parent / name: text for name, text in lab.scripts.items()}
+        texts = {it: text for it, text in texts.items() if not it.exists()} | {
+            path: lab.target_text()
+        }
+        left_out, to_save, to_mend = lab.left_out, [*lab.to_save.values()], lab.to_mend
+        words += ["-t", str(source)]
     else:
         from winnow.onboarding.compose import ComposeFile
 
         compose = ComposeFile(source, path.parent)
-        written = compose.target_text(replicas)
+        texts[path] = compose.target_text(replicas)
         left_out, to_save = compose.left_out, [*compose.to_save.values()]
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with path.open("x", encoding="utf-8") as stream:
-            stream.write(written)
-    except OSError as error:
-        raise BadInputError(f"{path}: {error.strerror} (name another folder)") from error
+    for file, written in reversed(texts.items()):  # the target file first
+        try:
+            file.parent.mkdir(parents=True, exist_ok=True)
+            with file.open("x", encoding="utf-8") as stream:
+                stream.write(written)
+        except OSError as error:
+            raise BadInputError(f"{file}: {error.strerror} (name another folder)") from error
     first = "Read it through" if command or source else "Put in your controller's `command`"
-    text = f"Wrote {path}. {first}, then try it out:\n  winnow check {shlex.quote(str(path))}"
+    text = f"Wrote {path}. {first}, then try it out:\n  {shlex.join(words)}"
     for heading, lines in (
         ("It needs these images first", to_save),
+        ("Mend these first", to_mend),
         ("Not carried over", left_out),
     ):
         text += "\n  ".join([f"\n{heading}:", *lines]) if lines else ""
-    finish(text, {"target": str(path), "not_carried_over": left_out, "to_save": to_save})
+    result = {"not_carried_over": left_out, "to_save": to_save, "to_mend": to_mend}
+    finish(text, {"target": str(path), **result})
 
 
 @app.command(epilog=example("winnow install targets/faucet", "winnow install failure.trace"))

@@ -44,6 +44,9 @@ def make_wiring(
     if namespaces is None:
         why = f"{why_denied()}. {HOW_TO_ALLOW}"
     if namespaces is None or (why := why or why_no_stacks(namespaces)):
+        for each in layout.processes.values():
+            if each.net_admin or each.sysctls or each.networks:
+                raise BadInputError(f'"{each.name}" needs a network of its own, and {why}')
         addresses = Addresses(layout, ports, has_fronts=True)
         entrance = namespaces.entrance() if namespaces else WINNOWS_OWN
         return resources.enter_context(closing(SharedWiring(addresses, exchange, entrance, why)))

@@ -94,7 +94,7 @@ class PrivateWiring(ProcessWiring):
                 self._add_doors(port, caller)
 
     def _add_network(self, process: ProcessId) -> None:
-        network = self._networks[process] = self._make_network(process.machine)
+        network = self._networks[process] = self._make_network(process)
         self._uncarried.watch(process, network.inside)
         for stack in network.stacks:
             bell = Bell(stack, is_inside=stack is network.inside)
@@ -110,6 +110,8 @@ class PrivateWiring(ProcessWiring):
         endpoint, owner = port.endpoint, port.endpoint.owner
         near, far = self._networks[caller], self._networks[owner]
         is_beside = caller.machine == owner.machine
+        if not is_beside and self.addresses.layout.are_apart(caller.machine, owner.machine):
+            return
         if caller != owner and (is_beside or endpoint.is_unique):
             self._add_door(
                 port, PathToPort(caller, near.inside, owner, far.inside, endpoint.real_port)
@@ -280,7 +282,10 @@ class PrivateWiring(ProcessWiring):
         """
         if self._listens(caller, called):
             return
-        host, number = called
+        (host, number), layout = called, self.addresses.layout
+        there = (each for each in layout.machines if layout.ip_of(each) == host)
+        if any(layout.are_apart(each, caller.machine) for each in there):
+            return
         if number in self.addresses.ports_of(caller) and host in self.addresses.hosts_of(
             caller.machine
         ):

@@ -57,7 +57,7 @@ class ImageRoot:
         self._original, self._root, self._view = layer.folder, root, view
         of_the_run = (*view.covered, workspace.folder)
         self._moved = [str(it) for it in of_the_run if any(map(it.is_relative_to, _TEMPORARY))]
-        (hosts := root.with_name("hosts")).write_text(_hosts_for(layout, process.machine))
+        (hosts := root.with_name("hosts")).write_text(hosts_for(layout, process.machine))
         shared = filter(Path.exists, (*_OF_THE_KERNEL, LINE_BUFFERS, *of_the_run))
         self._mounts = {Path(self.inside(str(each))): each for each in shared}
         self._mounts[Path(self.inside(str(view.written)))] = root.with_name("empty")  # all roots
@@ -132,13 +132,15 @@ class ImageRoot:
         return self._view.place_of(f"{self._root}{path}")
 
 
-def _hosts_for(layout: Layout, machine: int) -> str:
+def hosts_for(layout: Layout, machine: int) -> str:
     """Each process's name is a host name too, as a service's is under Compose."""
-    addresses = {layout.name_of(it): layout.ip_of(it) for it in range(len(layout.groups))}
+    addresses = {layout.name_of(it): layout.ip_of(it) for it in layout.machines}
     for process in layout.processes.values():
-        machines = layout.machines_of(process)
-        addresses[process.name] = layout.ip_of(machine if machine in machines else machines[0])
-    if not layout.uses_addresses:  # then each process finds all the run's ports on its loopback
+        if machines := layout.machines_of(process):
+            there = machine if machine in machines else machines[0]
+            addresses.setdefault(process.name, layout.ip_of(there))
+    # Without addresses, each process finds all the run's ports on its loopback.
+    if not (layout.uses_addresses or layout.has_management_network):
         names = [layout.name_of(machine)] if layout.target.routers else addresses
         addresses = dict.fromkeys([socket.gethostname(), *names], "127.0.0.1")
     lines = [f"{address} {name}\n" for name, address in addresses.items()]

@@ -7,8 +7,8 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
-from winnow.testbed.processes.image_root import ImageRoot
 from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.node_root import Roots
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.system.addresses import Addresses, ProcessId
 from winnow.trace.targets.layout import Layout
@@ -28,20 +28,23 @@ class Machine:
         self, number: int, workspace: Workspace, addresses: Addresses, around: Surroundings
     ) -> None:
         self.number, layout = number, addresses.layout
-        shared = {"python": sys.executable} | workspace.placeholders(number)
-        shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
         self._specs = _specs_on(number, layout)
+        self._controller, self._workspace = layout.controller, workspace
+        if not self._specs:  # no switch has this number
+            return
+        shared = {"python": sys.executable} | workspace.placeholders(number)
+        shared |= addresses.placeholders(number)
         is_parted = around.options.parts_temporary_files
         env = {"TMPDIR": str(workspace.temporary_dir(number))} if is_parted else {}
+        roots = Roots(workspace, layout, env)
         for spec in self._specs.values():
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
             process = ProcessId(number, spec.name)
-            new_root = partial(ImageRoot, workspace, layout, process)
+            new_root = partial(roots.of, process)
             self.members[spec.name] = Member(
                 process, spec, shared | own, around, workspace.view.place_of, new_root, env
             )
-        self._controller, self._workspace = layout.controller, workspace
         if old := around.target.old_build:
             its_own = workspace.places_of_old_build(old) | addresses.filled_lists(old.lists)
             for name, spec in _specs_on(number, Layout(old)).items():

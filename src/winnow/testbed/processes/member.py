@@ -16,7 +16,7 @@ from winnow.builds.view import resolve
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.logs.log_files import LinePattern, LogFile
 from winnow.testbed.options import Options
-from winnow.testbed.processes.image_root import ImageRoot
+from winnow.testbed.processes.node_root import Root
 from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
@@ -78,7 +78,7 @@ class Member:
     placeholders: Mapping[str, str]
     around: Surroundings
     place_of: Callable[[str], str]  # see `BuildView`
-    new_root: Callable[[Image, Mapping[str, str]], ImageRoot]
+    new_root: Callable[[Image | None, Mapping[str, str]], Root | None]
     machines_env: Mapping[str, str]  # for all that runs outside an image
     process: Process | None = None  # from the latest start, which may have ended
     is_alive: bool = False
@@ -93,7 +93,7 @@ class Member:
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of its present build come first
         self._pids_at_rest: list[int] = []
-        self._roots: dict[bool, ImageRoot] = {}  # by whether it is the old build's
+        self._roots: dict[bool, Root | None] = {}  # by whether it is the old build's
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
 
@@ -103,7 +103,7 @@ class Member:
         env = {name: expand(text, placeholders) for name, text in (build.env | spec.env).items()}
         self.build, self.spec = build, spec
         is_old = build is not around.target
-        if spec.image and is_old not in self._roots:
+        if is_old not in self._roots:
             self._roots[is_old] = self.new_root(spec.image, placeholders)
         self._root = self._roots.get(is_old)
         place_of = self._root.place_of if self._root else self.place_of
@@ -198,6 +198,7 @@ class Member:
         network, and its output is searched for state changes.
         """
         context, added = context or self._context, self.around.options.env
+        in_image |= bool(self.around.target.nodes)  # a lab's commands run in its nodes
         root = self._root if (is_own or in_image) and command[0] != "{python}" else None
         if root:
             self._fill_volumes(root)
@@ -225,7 +226,7 @@ class Member:
         kind = flushes, is_own, is_own and not self.around.options.is_debugged
         return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance, *kind)
 
-    def _fill_volumes(self, root: ImageRoot) -> None:
+    def _fill_volumes(self, root: Root) -> None:
         for volume in root.fill_new_volumes():
             for log in (each for each in self.logs if each.find().is_relative_to(volume)):
                 log.note_wipe() if log.has_existed else log.pass_over()

@@ -8,6 +8,9 @@ import tempfile
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from winnow.builds import bundles
 from winnow.builds.view import BuildView, MountNamespace, is_hard_to_copy
 from winnow.testbed.clock.skipping import SkippingClock
@@ -51,7 +54,8 @@ class Workspace:
         of_images = [bundles.layer_of(each.bundle) for each in target.images]
         self._layers = [each for each in tree_of(target).layers if each not in of_images]
         self.topology = self.folder / "topology.json"
-        self.topology.write_text(format_topology(topology))
+        # A controller may refuse a key that it does not know.
+        self.topology.write_text(format_topology(replace(topology, lab=UNSET)))
         self._keys: dict[str, str] = {}
         if uses_own_keys(target):
             from winnow.testbed.wire.tls import make_keys

@@ -8,15 +8,18 @@ A frame that leaves a port is one of three things:
 
 A kernel repeats a question for a neighbour's address by a timer that runs in real time. So Winnow
 repeats it as soon as that neighbour changes, and lets it cross even a silent link.
+
+Port 0 is on the management network, if there is one. No fault touches that. It carries only IPv4 to
+one machine, so that no IGP finds neighbours there, and Winnow answers its ARP requests.
 """
 
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from socket import IPPROTO_ICMP, IPPROTO_ICMPV6
+from collections.abc import Callable, Iterable, Iterator
+from socket import IPPROTO_ICMP, IPPROTO_ICMPV6, inet_aton
 from threading import RLock
 
-from winnow.fabric.frame import Frame, parse_frame
+from winnow.fabric.frame import Frame, arp_reply, parse_frame
 from winnow.fabric.wiring import Place, Wiring
 from winnow.protocols.packets import (
     Discovery,
@@ -26,6 +29,7 @@ from winnow.protocols.packets import (
     packet_at,
     packet_in,
 )
+from winnow.testbed.routers.plan import MANAGEMENT, RouterPlan, mac_of
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system.poller import Poller
 
@@ -35,6 +39,7 @@ PROBE_END = bytes(4) + _MARK
 PROBE_BYTES = 46 + len(PROBE_END)  # from its IP header on
 
 _MOST_QUESTIONS = 256  # that are kept for one port
+_MOST_ROUNDS_OF_A_QUESTION = 32  # it crosses one link in each, and so does its answer
 _ICMP_QUOTE_AT = 28
 _LOST_FRAMES = (
     "Winnow has lost frames that the routers sent, since they came too fast or a router had "
@@ -49,8 +54,15 @@ _LATE_ANSWER = (
 class Cables:
     on_frame: Callable[[Place, bytes, Packet | None], None]
 
-    def __init__(self, tap: Tap, wiring: Wiring, poller: Poller) -> None:
-        self._tap, self._wiring, self._poller = tap, wiring, poller
+    def __init__(
+        self, tap: Tap, wiring: Wiring, poller: Poller, plans: Iterable[RouterPlan], is_lab: bool
+    ) -> None:
+        self._tap, self._wiring, self._poller, self._is_lab = tap, wiring, poller, is_lab
+        self._managed = {  # each port of the management network, by its address
+            inet_aton(each.management_address): (each.switch, MANAGEMENT.port)
+            for each in plans
+            if each.management_address
+        }
         self.lock = RLock()  # the stand-in's thread reads too, while a check sends its probes
         self._unsent: list[tuple[Place, bytes]] = []
         # The questions that have left each port and have had no answer, by the address asked for.
@@ -74,11 +86,18 @@ class Cables:
         return exit_ in self._wiring.silent_ends
 
     def _cross_anyway(self, exit_: Place, frame: bytes) -> None:
-        if far_end := self.far_end(exit_):
-            self.hand_to(far_end, frame)
+        if entry := self.entry_beyond(exit_, frame):
+            self.hand_to(entry, frame)
 
     def far_end(self, place: Place) -> Place | None:
-        return self._wiring.far_ends[place[0]].get(place[1])
+        return None if _is_management(place) else self._wiring.far_ends[place[0]].get(place[1])
+
+    def entry_beyond(self, exit_: Place, frame: bytes) -> Place | None:
+        """The port of another router or machine at which this frame arrives, if any."""
+        if not _is_management(exit_):
+            return self.far_end(exit_)
+        packet = packet_in(frame)
+        return self._managed.get(packet.dest) if packet else None
 
     def hand_to(self, entry: Place, frame: bytes) -> None:
         """The router gets the frame at the next `flush`, if that port has a carrier."""
@@ -105,13 +124,18 @@ class Cables:
                 self._catch(place, frame)
             elif discovery := discovery_in(frame, packet := packet_in(frame)):
                 self._discover(place, frame, discovery)
-            elif self.far_end(place):
+            elif self.entry_beyond(place, frame):
                 self.on_frame(place, frame, packet)
 
     def _discover(self, place: Place, frame: bytes, discovery: Discovery) -> None:
-        if discovery.is_question and arp_sender_in(frame) in self._askers:
-            return  # a bridge has flooded a host's question for its own router
-        if far_end := self.far_end(place):
+        if _is_management(place):
+            owner = self._managed.get(discovery.address)
+            if owner and (reply := arp_reply(parse_frame(frame), mac_of(owner), discovery.address)):
+                self.hand_to(place, reply.original)
+        elif discovery.is_question and arp_sender_in(frame) in self._askers:
+            if self._is_lab:  # a bridge has flooded it, and only there may the gateway lie beyond
+                self._cross_anyway(place, frame)
+        elif far_end := self.far_end(place):
             if not discovery.is_question:
                 self._questions[far_end].pop(discovery.address, None)
             elif len(self._questions[place]) < _MOST_QUESTIONS:
@@ -138,7 +162,7 @@ class Cables:
             self._tap.send(place, question.original)
             self._take(self._tap.frames())
             if not self._answer:
-                self._await_the_kernels()
+                self._await_the_kernels(_MOST_ROUNDS_OF_A_QUESTION if self._is_lab else 3)
             self._is_asking = False
             return self._answer
 
@@ -179,9 +203,9 @@ class Cables:
             self._awaited_end = b""
             return self._caught
 
-    def _await_the_kernels(self) -> None:
+    def _await_the_kernels(self, rounds: int = 3) -> None:
         """The router may first have to ask for its neighbour, and to get the answer."""
-        for _ in range(3):
+        for _ in range(rounds):
             self.flush()
             self._take(self._tap.frames_under_way())
             if not self._unsent:
@@ -190,7 +214,12 @@ class Cables:
     def _catch(self, place: Place, frame: bytes) -> None:
         if _only_quotes_a_probe(frame):
             return
-        if self._awaited_end and frame.endswith(self._awaited_end):
+        if _is_management(place):
+            self._late_probe = self._late_probe or (
+                f"router {place[0]} sent a host's packet into the management network, which Winnow "
+                "does not follow (keep eth0 out of its routes)"
+            )
+        elif self._awaited_end and frame.endswith(self._awaited_end):
             self._caught.append((place[1], frame[: -len(PROBE_END)] + PROBE_END))
         elif place[0] not in self._have_asked_in_vain:
             self._late_probe = self._late_probe or (
@@ -204,6 +233,10 @@ class Cables:
 
     def close(self) -> None:
         self._poller.forget(self._tap.fileno())
+
+
+def _is_management(place: Place) -> bool:
+    return place[1] == MANAGEMENT.port
 
 
 def _only_quotes_a_probe(frame: bytes) -> bool:

@@ -15,18 +15,19 @@ import socket
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cached_property
-from ipaddress import ip_address
+from ipaddress import IPv4Interface, ip_address
 from math import prod
 
 from winnow.fabric.routing import KernelRoute
 from winnow.protocols.packets import Packet
 from winnow.testbed.routers import kernel_tables
 from winnow.testbed.routers.kernel_tables import Interface, TableRoute
-from winnow.testbed.routers.plan import RouterPlan
+from winnow.testbed.routers.plan import MANAGEMENT, RouterPlan, mac_of
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system import netlink
 from winnow.testbed.system.namespaces import Namespaces
 from winnow.testbed.system.stacks import PrivateStack
+from winnow.trace.targets.layout import Layout
 
 _FIRST_INDEX = 1000  # some kernels put tunnels at the first indexes
 _SETTINGS = {
@@ -47,13 +48,22 @@ _SETTINGS = {
 
 class RouterKernel:
     def __init__(
-        self, plan: RouterPlan, tap: Tap, namespaces: Namespaces, resources: ExitStack
+        self,
+        plan: RouterPlan,
+        layout: Layout,
+        tap: Tap,
+        namespaces: Namespaces,
+        resources: ExitStack,
     ) -> None:
         """Makes the router's interfaces, with no carrier and no hosts yet."""
         self.plan, self._tap, self._namespaces = plan, tap, namespaces
+        self._has_own_addresses = plan.switch in layout.nodes
+        self._management = layout.management_of(plan.switch) if plan.management_address else ""
+        self._ends = [*plan.ends, MANAGEMENT] if self._management else plan.ends
         hold = resources.enter_context
         self.inside = hold(closing(PrivateStack(namespaces, is_handed_over=True)))
-        self.entrance = namespaces.entrance(self.inside.number, is_handed_over=True)
+        host_name = layout.name_of(plan.switch) if self._has_own_addresses else ""
+        self.entrance = namespaces.entrance(self.inside.number, host_name, is_handed_over=True)
         self._far = hold(tap.outside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
         self._until_reboot = hold(ExitStack())
         self._boot()
@@ -62,7 +72,7 @@ class RouterKernel:
         hold = self._until_reboot.enter_context
         self._near = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
         self.news = hold(self.inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE))
-        self._carriers = {end.port: False for end in self.plan.ends}
+        self._carriers = {end.port: False for end in self._ends}
         self._hosts: Mapping[int, str] = {}
         self._far_indexes: dict[int, int] = {}
         self._namespaces.change_settings(self.inside.number, _SETTINGS)
@@ -73,21 +83,23 @@ class RouterKernel:
     def _add_interfaces(self) -> None:
         switch, far_namespace = self.plan.switch, os.open(self._tap.outside.file, os.O_RDONLY)
         try:
-            for end in self.plan.ends:
+            for end in self._ends:
                 index, far_end = _FIRST_INDEX + end.port, self._tap.new_far_end((switch, end.port))
                 self._far_indexes[end.port] = far_end.interface
                 netlink.add_cable(self._near, index, end.interface, far_namespace, far_end)
                 netlink.make_transparent(self._far, far_end.interface)
-                mac = b"\x02W" + switch.to_bytes(2) + end.port.to_bytes(2)
-                netlink.set_mac_address(self._near, index, mac)
+                netlink.set_mac_address(self._near, index, mac_of((switch, end.port)))
                 netlink.switch_off_offloads(self._near, end.interface)
                 if end in self.plan.edge_ports:  # a host that has other ports is reached by those
                     netlink.ignore_routes_without_carrier(self._near, index)
                 netlink.bring_up(self._near, index)
         finally:
             os.close(far_namespace)
-        for link in self.plan.links:
+        for link in () if self._has_own_addresses else self.plan.links:
             netlink.add_address(self._near, _FIRST_INDEX + link.port, link.address, 31)
+        if self._management:
+            own = IPv4Interface(self._management)
+            netlink.add_address(self._near, _FIRST_INDEX, str(own.ip), own.network.prefixlen)
 
     def set_carriers(self, carriers: Mapping[int, bool]) -> list[int]:
         """Returns the ports that have changed."""
@@ -118,7 +130,8 @@ class RouterKernel:
     def set_hosts(self, hosts: Mapping[int, str]) -> list[int]:
         """Takes the address of the host at each port that has one. Returns the new ones' ports."""
         before, self._hosts = self._hosts, hosts
-        for ones, others, exists in ((before, hosts, False), (hosts, before, True)):
+        changes = (before, hosts, False), (hosts, before, True)
+        for ones, others, exists in () if self._has_own_addresses else changes:
             for port, host in sorted(ones.items() - others.items()):
                 netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
         arrivals = sorted(port for port, _ in hosts.items() - before.items())
@@ -227,7 +240,7 @@ class RouterKernel:
     def _ports_of(self, route: TableRoute) -> tuple[int, ...]:
         """None if any of its interfaces, such as the loopback, is no port."""
         ports = {hop.interface - _FIRST_INDEX for hop in route.hops}
-        return tuple(sorted(ports)) if ports <= self._carriers.keys() else ()
+        return tuple(sorted(ports)) if ports <= {it.port for it in self.plan.ends} else ()
 
     def spread(self, addresses: Collection[bytes]) -> tuple[int, int]:
         """In how many ways a packet may leave that is routed to each of these in turn, by whichever

@@ -15,7 +15,7 @@ A filter may limit the rate of packets, which it counts in real time. Once some 
 have one, a lost probe is sent again after ever longer rests.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import lru_cache, partial
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
 from time import sleep, thread_time
@@ -28,6 +28,7 @@ from winnow.fabric.wiring import Place
 from winnow.protocols.packets import Packet, packet_at, packet_in
 from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
 from winnow.testbed.routers.kernel import RouterKernel
+from winnow.trace.topologies.topology import LabHost
 
 _Got = TypeVar("_Got")
 
@@ -40,13 +41,18 @@ _REST_S, _SHORTEST_REST_S = 1.1, 0.001
 
 class Probes:
     def __init__(
-        self, cables: Cables, kernels: Mapping[int, RouterKernel], network: RoutedNetwork
+        self,
+        cables: Cables,
+        kernels: Mapping[int, RouterKernel],
+        network: RoutedNetwork,
+        lab_hosts: Iterable[LabHost],
     ) -> None:
+        self._lab_hosts = {each.name: each for each in lab_hosts}
         self._cables, self._kernels = cables, kernels
         self._network, self._wiring = network, network.wiring
         # For each frame that did not come out, what sends its lost probe or question again.
         self._lost: dict[Arrival, Callable[[], object]] = {}
-        self._gateways: dict[Place, bytes | None] = {}
+        self._gateways: dict[tuple[Place, str | None], bytes | None] = {}
         self._gateways_at_revision = -1
         self.is_paced, self._needed_s = False, 0.0
         # At which revision of the network, by router and by whether the frame must be blocked.
@@ -60,7 +66,7 @@ class Probes:
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
             if not (mac := self._first_hop(entry, frame)):
-                self._lost[*entry, frame] = partial(self._ask_for_the_gateway, entry)
+                self._lost[*entry, frame] = partial(self._ask_anew, entry, frame)
                 return [()]
             packet = _outermost(mac + probe[6:])
             probe = packet.as_new().frame_with(packet.payload + PROBE_END)
@@ -120,22 +126,31 @@ class Probes:
 
     def _first_hop(self, place: Place, frame: Frame) -> bytes | None:
         """A host hands its packets to its router, unless that bridges them to its own subnet."""
-        mac = frame.original[:6]
+        mac, next_hop = frame.original[:6], self._next_hop(place, frame)
         is_on_link = any(_mac_of(it.mac) == mac for it in self._wiring.hosts.values())
+        if (own := self._lab_hosts.get(self._wiring.host_at[place].name)) and own.routes:
+            is_on_link = next_hop == addressee_of(frame)
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
             self._network.without_gateway.discard(place)
             return mac
         if self._gateways_at_revision != self._network.revision:
             self._gateways, self._gateways_at_revision = {}, self._network.revision
-        if place not in self._gateways:
-            ask = partial(self._ask_for_the_gateway, place)
-            self._gateways[place] = ask() or self._after_rests(place[0], frame, ask)
+        if (key := (place, next_hop)) not in self._gateways:
+            ask = partial(self._ask_anew, place, frame)
+            self._gateways[key] = ask() or self._after_rests(place[0], frame, ask)
         ignored = self._network.without_gateway
-        (ignored.discard if self._gateways[place] else ignored.add)(place)
-        return self._gateways[place]
+        (ignored.discard if self._gateways[key] else ignored.add)(place)
+        return self._gateways[key]
 
-    def _ask_for_the_gateway(self, place: Place) -> bytes | None:
+    def _next_hop(self, place: Place, frame: Frame) -> str | None:
+        """Only a host of a lab may know that."""
+        own = self._lab_hosts.get(self._wiring.host_at[place].name)
+        return own.next_hop(addressee_of(frame)) if own else None
+
+    def _ask_anew(self, place: Place, frame: Frame) -> bytes | None:
         kernel, resolve = self._kernels[place[0]], partial(self._cables.resolve, place)
+        if next_hop := self._next_hop(place, frame):
+            return resolve(inet_aton(next_hop))
         if mac := next(filter(None, map(resolve, kernel.gateways(place[1]))), None):
             return mac
         with kernel.as_if_in_the_hosts_subnet(place[1]) as was_strict:

@@ -19,7 +19,7 @@ from winnow.testbed.processes.process import Process
 from winnow.testbed.routers.cables import Cables
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.testbed.routers.kernel_tables import neighbour_overflows
-from winnow.testbed.routers.plan import fill_in_files, plan_routers
+from winnow.testbed.routers.plan import MANAGEMENT, fill_in_files, plan_routers
 from winnow.testbed.routers.probes import Probes
 from winnow.testbed.routers.streams import Stream
 from winnow.testbed.routers.tap import Tap
@@ -32,6 +32,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.routers import suits_routers
 from winnow.trace.targets.target import Target
 
@@ -52,10 +53,12 @@ class RouterTestbed(Testbed):
     wiring: RouterWiring
 
     def __post_init__(self) -> None:
-        self._plans = plan_routers(self.topology)
+        plans = plan_routers(self.topology, Layout(self.target, self.topology.switches))
+        self._plans = {switch: plans[switch] for switch in self.topology.switches}
+        self._beside = {number: it for number, it in plans.items() if number not in self._plans}
         self._kernels: dict[int, RouterKernel] = {}
         self._rewirings = -1  # the network's count, when the kernels were last made to agree
-        self._powered = set(self._plans)
+        self._powered = set(plans)
         self._booting: list[int] = []  # that have power, and wait for their `prepare`
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
         self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
@@ -67,8 +70,9 @@ class RouterTestbed(Testbed):
         self._follow_the_network()
 
     def write_templates(self, build: Target, place_of: Callable[[str], Path]) -> None:
-        plans, templates = list(self._plans.values()), build.routers.files if build.routers else {}
-        for plan, files in zip(plans, fill_in_files(templates, plans), strict=True):
+        plans = [kernel.plan for kernel in self._kernels.values()]
+        texts = fill_in_files(build.routers.files if build.routers else {}, plans, self.layout)
+        for plan, files in zip(plans, texts, strict=True):
             folder = place_of(self.machines[plan.switch].main.placeholders["state_dir"])
             for name, text in files.items():
                 (folder / name).write_text(text, encoding="utf-8")
@@ -90,21 +94,23 @@ class RouterTestbed(Testbed):
                 raise BadInputError(f"{what} (make it, or take it out of `scratch`)") from error
         ports = resources.enter_context(Ports(self.layout.fixed_ports))
         addresses = Addresses(self.layout, ports, has_fronts=False)
+        plans, lab = self._plans | self._beside, self.topology.lab if self.layout.nodes else None
         try:
             outside = resources.enter_context(closing(PrivateStack(namespaces)))
             tap = Tap(outside, sum(len(plan.ends) for plan in self._plans.values()))
             resources.callback(tap.close)
             self._outside = outside.make_special(AF_NETLINK, NETLINK_ROUTE)
             self._overflows = neighbour_overflows(resources.enter_context(self._outside))
-            for switch, plan in self._plans.items():
-                kernel = self._kernels[switch] = RouterKernel(plan, tap, namespaces, resources)
+            for switch, plan in plans.items():
+                kernel = RouterKernel(plan, self.layout, tap, namespaces, resources)
+                self._kernels[switch] = kernel
                 self.poller.watch(kernel.news.fileno(), partial(self._read_news, switch))
                 resources.callback(self._forget_news, switch)
         except OSError as error:
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
-        self._cables = Cables(tap, self.network.wiring, self.poller)
+        self._cables = Cables(tap, self.network.wiring, self.poller, plans.values(), bool(lab))
         self.network.read_routes = lambda switch: self._kernels[switch].routes()
-        self._probes = Probes(self._cables, self._kernels, self.network)
+        self._probes = Probes(self._cables, self._kernels, self.network, lab.hosts if lab else ())
         self.network.forward = self._probes.forward
         wiring = RouterWiring(addresses, self.exchange, self._cables, self._kernels)
         return resources.enter_context(closing(wiring))
@@ -116,6 +122,8 @@ class RouterTestbed(Testbed):
     def _note_changes(self, switch: int) -> None:
         kernel = self._kernels[switch]
         kernel.forget_tables()
+        if switch in self._beside:
+            return
         self.network.note_routes(switch)
         self.network.note_shut_ports(switch, kernel.shut_ports())
         for port, mac in kernel.macs.items():
@@ -151,7 +159,7 @@ class RouterTestbed(Testbed):
     def _probe_anew(self) -> None:
         """A kernel gives no news of its filters, so what probes have shown is soon forgotten."""
         self._probed_anew_at_s, self._probes.took_s = self.now_s, 0.0
-        self.network.forget_ways(list(self._kernels))
+        self.network.forget_ways(list(self._plans))
 
     def run_command_of(
         self, input_name: str, number: int, command: tuple[str, ...], is_refusable: bool = False
@@ -177,6 +185,10 @@ class RouterTestbed(Testbed):
             self._power_off(switch)
         try:
             for switch, kernel in self._kernels.items():
+                if kernel.plan.management_address:
+                    kernel.set_carriers({MANAGEMENT.port: switch not in wiring.down_switches})
+                if switch in self._beside:
+                    continue
                 hosts = {it.port: wiring.host_at.get((switch, it.port)) for it in kernel.plan.ends}
                 changed = kernel.set_carriers(carriers[switch])
                 changed += kernel.set_hosts({port: it.ip for port, it in hosts.items() if it})

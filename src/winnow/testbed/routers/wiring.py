@@ -72,6 +72,12 @@ class RouterWiring(ProcessWiring):
         super().__init__(addresses, exchange)
         self._cables, self._kernels, self._layout = cables, kernels, addresses.layout
         self._names = {spec.port: name for name, spec in self._layout.channels.items()}
+        self._names_at = {
+            (it.owner.machine, it.real_port): it.channel for it in addresses.endpoints
+        }
+        self._processes = {
+            it: [each.name for each in self._layout.processes_on(it)] for it in kernels
+        }
         self._streams: dict[Sockets, Stream] = {}
         self._in_need: dict[Stream, None] = {}
         self._lanes: dict[tuple[object, ...], _Lane] = {}  # the one used longest ago comes first
@@ -89,7 +95,7 @@ class RouterWiring(ProcessWiring):
         self.poller.urgent[self] = None  # it carries heartbeats
 
     def _take(self, place: Place, frame: bytes, packet: Packet | None) -> None:
-        far_end = self._cables.far_end(place)
+        far_end = self._cables.entry_beyond(place, frame)
         assert far_end
         if packet and packet.protocol == IPPROTO_TCP:
             self._take_segment(place, frame, packet)
@@ -119,18 +125,20 @@ class RouterWiring(ProcessWiring):
         is_bfd = self._layout.channels[name].framing == "bfd"
         return self._send(lane, place, frame, contents, bfd_label(contents) if is_bfd else "")
 
-    def _process_for(self, channel: str) -> str:
-        if owner := self._layout.owners.get(channel):
-            return owner.name
-        names = list(self._layout.processes)
+    def _process_for(self, channel: str, machine: int) -> str:
+        names = self._processes[machine]
+        if channel in self._layout.channels:
+            channel = self._names_at.get((machine, self._layout.channels[channel].port), channel)
+            if (owner := self._layout.owners[channel].name) in names:
+                return owner
         return next((name for name in names if channel and channel in name.lower()), names[0])
 
     def _lane(
         self, key: tuple[object, ...], sender: int, receiver: int, name: str, is_reply: bool = False
     ) -> _Lane:
         if not (lane := self._lanes.pop(key := (*key, receiver), None)):
-            process = self._process_for(name)
-            route = MessageRoute(name, process, process, next(self.numbers), is_reply)
+            ends = self._process_for(name, sender), self._process_for(name, receiver)
+            route = MessageRoute(name, *ends, next(self.numbers), is_reply)
             lane = _Lane(self._cables, (sender, receiver), route)
             self.note_use(lane.channel)
         self._lanes[key] = lane
@@ -204,9 +212,10 @@ class RouterWiring(ProcessWiring):
 
     def _answer(self, stream: Stream, place: Place) -> Called:
         caller = stream.ends[0]
-        name = self._names.get(caller.ports[1], "")
-        process = self._process_for(name)
-        ends = ProcessId(caller.place[0], process), ProcessId(place[0], process)
+        port, machines = caller.ports[1], (caller.place[0], place[0])
+        name = self._names_at.get((place[0], port)) or self._names.get(port, "")
+        calling, called = (ProcessId(it, self._process_for(name, it)) for it in machines)
+        ends = calling, called
         is_routed = self._cables.far_end(place) != caller.place or not all(
             self._kernels[end.place[0]].is_of_port(end.packet.source, end.place[1])
             for end in stream.ends

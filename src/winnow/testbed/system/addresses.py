@@ -47,8 +47,10 @@ class Addresses:
     def __init__(self, layout: Layout, ports: Ports, has_fronts: bool) -> None:
         self.layout = layout
         self.unique_ports = ports.reserved
-        self.openflow_ports = [layout.openflow_port or ports.reserve() for _ in layout.groups]
-        self._api_ports = [ports.reserve() for _ in layout.groups]
+        self.openflow_ports = {
+            it: layout.openflow_port or ports.reserve() for it in layout.machines
+        }
+        self._api_ports = {each: ports.reserve() for each in layout.machines}
         self.endpoints: list[Endpoint] = []
         for name, spec in layout.channels.items():
             for machine in layout.machines_of(layout.owners[name]):
@@ -89,7 +91,7 @@ class Addresses:
             "openflow_port": str(self.openflow_ports[machine]),
             "api_port": str(self._api_ports[machine]),
         }
-        if self.layout.uses_addresses:
+        if self.layout.uses_addresses or self.layout.has_management_network:
             values["machine_ip"] = self.layout.ip_of(machine)
             values["machine_name"] = self.layout.name_of(machine)
         for endpoint in self.endpoints:

@@ -19,13 +19,15 @@ A machine's other commands, such as those of inputs and invariants, share one mo
 import os
 import socket
 from collections.abc import Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from winnow.testbed.system import netlink
+from winnow.testbed.system.addresses import ProcessId
 from winnow.testbed.system.namespaces import BIND, Entrance, Namespaces, testbed_failure
 from winnow.testbed.system.stacks import PrivateStack
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.layout import SUBNET, Layout
 
 _CABLE_INDEX, _CABLE_NAME = 1000, "eth0"  # some kernels put tunnels at the first indexes
@@ -51,22 +53,35 @@ class Networks(ExitStack):
         self._namespaces, self._layout = namespaces, layout
         self._write_hosts(folder / "hosts")
 
-    def make(self, machine: int) -> ProcessNetwork:
+    def make(self, process: ProcessId) -> ProcessNetwork:
+        spec, machine = self._layout.processes.get(process.name), process.machine
+        is_admin = bool(spec and spec.net_admin)
         try:
-            inside = self.enter_context(closing(PrivateStack(self._namespaces)))
+            inside = self.enter_context(closing(PrivateStack(self._namespaces, is_admin)))
             # Winnow's own calls in there, such as the switches', must not take one as their source.
             self._namespaces.reserve_ports(inside.number, self._layout.fixed_ports)
             # Without a route, multicast would fail and leave no sign (see channels/uncarried.py).
             with inside.make_special(socket.AF_NETLINK, socket.NETLINK_ROUTE) as kernel:
                 netlink.add_route(kernel, netlink.LOOPBACK_INDEX, "224.0.0.0", 3, is_own=False)
-            if not self._layout.uses_addresses:
-                return ProcessNetwork(inside, None, self._namespaces.entrance(inside.number))
-            outside = self.enter_context(closing(PrivateStack(self._namespaces)))
-            _join(inside, outside, self._layout.ip_of(machine))
+            outside, host_name = None, ""
+            if self._layout.uses_addresses:
+                outside = self.enter_context(closing(PrivateStack(self._namespaces)))
+                _join(inside, outside, self._layout.ip_of(machine))
+                host_name = self._layout.name_of(machine)
+            for name, value in spec.sysctls.items() if spec else ():
+                self._set(inside, name, value)
         except OSError as error:
             raise testbed_failure(f"a process's network cannot be made: {error}") from error
-        entrance = self._namespaces.entrance(inside.number, self._layout.name_of(machine))
+        entrance = self._namespaces.entrance(inside.number, host_name, is_admin)
         return ProcessNetwork(inside, outside, entrance)
+
+    def _set(self, stack: PrivateStack, name: str, value: str) -> None:
+        path = name.removeprefix("net.").replace(".", "/")
+        with suppress(OSError):
+            self._namespaces.change_settings(stack.number, {path: value})
+            if self._namespaces.read_setting(stack.number, path).split() == value.split():
+                return
+        raise BadInputError(f'a process cannot have the sysctl {name} = "{value}" (remove it)')
 
     def _write_hosts(self, file: Path) -> None:
         """Gives the run an /etc/hosts of its own. No name server is in reach, and the real

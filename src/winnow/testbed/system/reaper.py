@@ -38,6 +38,18 @@ _PR_SET_PTRACER = 0x59616D61
 # The timekeeper exists only for x86-64. Without the flag, some kernels slow a filtered process down
 # to guard against Spectre.
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, _INSTRUCTION_BYTES = 317, 1, 4, 8
+_X86_64 = 0xC000003E
+# Which arguments are ids, for setgroups, the four kinds of chown, and the six of setuid and setgid.
+_CALLS_WITH_USERS: dict[int, tuple[int, ...]] = {116: ()}
+_CALLS_WITH_USERS |= {92: (1, 2), 93: (1, 2), 94: (1, 2), 260: (2, 3)}
+_CALLS_WITH_USERS |= {
+    105: (0,),
+    106: (0,),
+    113: (0, 1),
+    114: (0, 1),
+    117: (0, 1, 2),
+    119: (0, 1, 2),
+}
 _CAPABILITY_VERSION = 0x20080522
 _NEW_HOST_NAME, _NEW_MOUNTS, _BIND_WITH_ALL_BELOW = 0x4000000, 0x20000, 0x5000
 _NEW_IPC, _QUEUES = 0x8000000, b"/dev/mqueue"
@@ -98,10 +110,14 @@ def _submit_to(tracing: str, libc: ctypes.CDLL) -> None:
     _prctl(libc, _PR_SET_PTRACER, int(timekeeper))  # some systems let only an ancestor attach
     _tell(b" ")
     if os.read(_LIFELINE, 1) == b"\1":
-        code = ctypes.create_string_buffer(bytes.fromhex(instructions))
-        program = (ctypes.c_ulong * 2)(len(code) // _INSTRUCTION_BYTES, ctypes.addressof(code))
-        _check(_prctl(libc, _PR_SET_NO_NEW_PRIVS, 1))
-        _check(libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, program))
+        _add_filter(bytes.fromhex(instructions), libc)
+
+
+def _add_filter(instructions: bytes, libc: ctypes.CDLL) -> None:
+    code = ctypes.create_string_buffer(instructions)
+    program = (ctypes.c_ulong * 2)(len(code) // _INSTRUCTION_BYTES, ctypes.addressof(code))
+    _check(_prctl(libc, _PR_SET_NO_NEW_PRIVS, 1))
+    _check(libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, program))
 
 
 def _enter(entrance: str, libc: ctypes.CDLL) -> None:
@@ -123,6 +139,8 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
         # Such rights are kept only in a user namespace that owns nothing but this network.
         _check(libc.setns(libc.ioctl(namespaces[-1], _NS_GET_USERNS), 0))
     _keep_only(int(kept_rights), libc)
+    if root:
+        _pretend_to_change_users(libc)
 
 
 def _enter_image(libc: ctypes.CDLL, root: bytes, folder: bytes, *mounts: bytes) -> None:
@@ -192,6 +210,31 @@ def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
     for right in range(rights.bit_length()):
         if rights >> right & 1:  # only ambient ones outlast an exec
             _check(_prctl(libc, _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE, right))
+
+
+def _pretend_to_change_users(libc: ctypes.CDLL) -> None:
+    """Only root can give a namespace more than one user. Without others, an entry point that hands
+    a folder to its daemon's user and becomes that would fail. So a seccomp filter lets each call
+    that names another user or group succeed, and do nothing.
+    """
+    with open("/proc/self/uid_map", "rb") as users:  # noqa: PTH123
+        if users.read().split()[2:] != [b"1"] or os.uname().machine != "x86_64":
+            return
+    load, jump_if_equal, finish, allowed, pretended = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
+    own = 0xFFFFFFFF, os.geteuid(), os.getegid()  # the first leaves an id as it is
+    # An instruction is its kind, how many to skip if it holds and if it does not, and a value.
+    steps = [(load, 0, 0, 4), (jump_if_equal, 1, 0, _X86_64), (finish, 0, 0, allowed)]
+    for call, arguments in _CALLS_WITH_USERS.items():
+        rule = []
+        for argument in arguments:
+            rule.append((load, 0, 0, 16 + 8 * argument))
+            rule += [(jump_if_equal, len(own) - at, 0, each) for at, each in enumerate(own)]
+            rule.append((finish, 0, 0, pretended))
+        rule.append((finish, 0, 0, allowed if arguments else pretended))
+        steps += [(load, 0, 0, 0), (jump_if_equal, 0, len(rule), call), *rule]
+    steps.append((finish, 0, 0, allowed))
+    words = (kind | yes << 16 | no << 24 | value << 32 for kind, yes, no, value in steps)
+    _add_filter(b"".join(each.to_bytes(_INSTRUCTION_BYTES, "little") for each in words), libc)
 
 
 def _become(command: list[str], libc: ctypes.CDLL) -> None:

@@ -4,9 +4,12 @@ import glob
 import re
 import signal
 from collections.abc import Collection, Iterator, Mapping
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from msgspec import UNSET
+from msgspec.structs import asdict, replace
 
 from winnow.builds.images import pack_image, settings_of
 from winnow.builds.records import MAX_BUNDLE_BYTES, Image
@@ -14,9 +17,12 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys
 from winnow.trace.saving import note_input
 from winnow.trace.targets.placeholders import expand, literal, placeholders_in
+from winnow.trace.targets.processes import NodeSpec
 from winnow.trace.targets.target import Target
 
 ENTRY_POINT = "{entrypoint}"
+IDLE = ("sleep", "infinity")
+_SHELL = r"(\S*/)?(b?a)?sh"
 
 
 def image_and_command(
@@ -62,6 +68,23 @@ def image_and_command(
     return {"image": image, "command": command}
 
 
+class WrittenNode(NodeSpec, frozen=True, forbid_unknown_fields=True):
+    image: str = ""  # type: ignore[assignment]
+
+
+def node_of(table: WrittenNode, folder: Path, keys: Keys, seeds: Collection[str]) -> NodeSpec:
+    """In an image, an empty command stands for the image's own."""
+    fields: dict[str, Any] = asdict(table) | {"image": None}
+    node = NodeSpec(**fields)
+    if not table.image:
+        return node
+    load = partial(image_and_command, folder, table.image, table.mounts, table=keys, seeds=seeds)
+    commands: dict[str, Any] = {name: load(it)["command"] for name, it in table.commands.items()}
+    # Containerlab gives a node a terminal, at which a shell waits for good.
+    commands |= {name: IDLE for name, it in commands.items() if re.fullmatch(_SHELL, " ".join(it))}
+    return replace(node, image=load(IDLE)["image"], commands=commands, mounts={})
+
+
 def _signal_named(name: str) -> int:
     """Reads a name such as SIGINT, int, 2 or SIGRTMIN+3. It gives 0 for anything else."""
     parts = re.fullmatch(r"(?:SIG)?(?:(RTM(?:IN|AX))([+-]\d\d?)|(\w{1,9}))", name.upper(), re.ASCII)
@@ -77,6 +100,9 @@ def _mounts_of(target: Target) -> Iterator[tuple[Keys, str, str]]:
     for table, image in zip(((), *tables), images, strict=True):
         for place, source in image.mounts.items() if image else ():
             yield (*table, "mounts"), place, source
+    for name, node in target.nodes.items():
+        for place, source in (node.image.mounts if node.image else node.mounts).items():
+            yield ("routers", "nodes", name, "mounts"), place, source
 
 
 def check_mounts(target: Target) -> None:

@@ -3,7 +3,7 @@
 from winnow.trace.flaws import FlawError, Keys, check_choice, claim_name, suggestion
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
 from winnow.trace.targets.devices import DEVICE_ADDRESSES, check_mapping
-from winnow.trace.targets.layout import ADDRESS_PLACEHOLDERS, Layout, machine_count
+from winnow.trace.targets.layout import ADDRESS_PLACEHOLDERS, Layout
 from winnow.trace.targets.placeholders import PLACEHOLDERS, placeholders_in, texts_in
 from winnow.trace.targets.processes import CONTROLLER, ChannelSpec, ProcessSpec
 from winnow.trace.targets.routers import check_routers
@@ -29,7 +29,8 @@ def _port_placeholders(layout: Layout) -> list[str]:
     ends = ("port", "address", "addresses")
     names = [f"{port}_{end}" for port in layout.channels for end in ends]
     names += [DEVICE_ADDRESSES] if layout.target.grpc else []
-    return [*names, *ADDRESS_PLACEHOLDERS] if layout.uses_addresses else names
+    has_addresses = layout.uses_addresses or layout.has_management_network
+    return [*names, *ADDRESS_PLACEHOLDERS] if has_addresses else names
 
 
 def check_processes(target: Target) -> None:
@@ -38,7 +39,8 @@ def check_processes(target: Target) -> None:
     _check_devices(target)
     if not (target.command or any(not each.on for each in target.processes)):
         raise FlawError(("command",), 'the key "command" is missing (add it, or a [[process]])')
-    if min(target.machines.values(), default=1) < 1 or machine_count(target) > MAX_MACHINES:
+    counts = target.machines.values()
+    if min(counts, default=1) < 1 or target.replicas + sum(counts) > MAX_MACHINES:
         raise FlawError(("machines",), f"choose 1 or more of each, and {MAX_MACHINES} in all")
     if len(target.processes) > MAX_PROCESSES:
         raise FlawError(("process",), f"there are more than {MAX_PROCESSES} processes")

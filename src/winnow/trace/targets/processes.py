@@ -20,6 +20,9 @@ from winnow.trace.flaws import limited
 
 Command = Annotated[tuple[str, ...], limited("is empty (list the program first)", min_length=1)]
 _Bytes = Annotated[int, limited("is no count of bytes (use 0 or more)", ge=0)]
+_NetSetting = Annotated[
+    str, limited("is no setting of a network (it begins with net.)", pattern=r"^net(\.[\w-]+)+\Z")
+]
 _Port = Annotated[int, limited("is no port (use 1 to 65535)", ge=0, le=65535)]
 
 # To add a framing, see testbed/wire/framing/splitters.py.
@@ -91,12 +94,27 @@ class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     port: _Port = 0  # on which every replica listens. By default Winnow chooses one for each
 
 
+class NodeSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One router of a lab. Its processes share their files, as those of a container do."""
+
+    switch: Annotated[int, limited("is no number of a switch", ge=1)]
+    processes: tuple[str, ...]
+    commands: dict[str, tuple[str, ...]] = {}  # in place of those processes' own
+    env: dict[str, str] = {}
+    image: Image | None = None
+    mounts: dict[str, str] = {}  # over the machine's own files, if it has no image
+    management: str = ""  # the address of its eth0, such as 172.20.20.2/24
+
+
 class RoutersSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The `[routers]` table, with which the target's processes run once for each switch."""
 
     files: dict[str, str] = {}  # Jinja templates, each filled in as that file in {state_dir}
     # Folders that a daemon insists on writing to. The run sees an empty one in place of each.
     scratch: tuple[Annotated[str, limited("is no absolute path", pattern=r"^/[^\0]+\Z")], ...] = ()
+    nodes: dict[
+        str, NodeSpec
+    ] = {}  # by name. With these, the routers give themselves their addresses
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -121,6 +139,10 @@ class ProcessSpec(Struct, frozen=True, omit_defaults=True):
     needs: tuple[str, ...] = ()  # processes that must be ready first, when the machine starts
     spared: tuple[str, ...] = ()  # kinds of fault that the fuzzer does not aim at it
     image: Image | None = None
+    net_admin: bool = False  # it may change its own network, and is root there
+    sysctls: dict[_NetSetting, str] = {}
+    # If two machines both name some, they can call each other only if they have one in common.
+    networks: tuple[str, ...] = ()
 
     def mentions(self, placeholder: str) -> bool:
         texts = (*self.command, *self.prepare, *self.env.values())

@@ -1,15 +1,18 @@
 """What is special about a target with `[routers]`, whose processes run once for each switch.
 
 A router is a machine with its switch's number, so "replica 7" in a scenario is the router of switch
-7. The target thus fits any topology, and a search can leave switches out and renumber nothing.
+7. The target thus fits any topology, and a search can leave switches out and renumber nothing. Only
+one with `[routers.nodes]` is made for one lab. Its [machines], such as a manager, are 250 and up.
 """
 
 import re
+from ipaddress import IPv4Interface
 from typing import Any
 
-from winnow.trace.flaws import FlawError
+from winnow.trace.flaws import FlawError, check_choice
 from winnow.trace.scenarios.kinds import FAILURE_OF
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.layout import most_routers
 from winnow.trace.targets.reach import BROADCAST
 from winnow.trace.targets.target import Target
 
@@ -51,15 +54,19 @@ def check_routers(target: Target) -> None:
     if not target.routers:
         return
     blank = Target()
-    for key in ("replicas", "machines", "lists", "openflow", "peers", "prepare", "command"):
+    for key in ("replicas", "lists", "openflow", "peers", "prepare", "command"):
         if getattr(target, key) != getattr(blank, key):
             remedy = "each [[process]] runs once for each switch, so remove it"
             raise FlawError((key,), f"`{key}` does not go with [routers] ({remedy})")
     for index, process in enumerate(target.processes):
+        for key in (key for key in ("sysctls", "networks") if getattr(process, key)):
+            what = f"`{key}` does not go with [routers] (set a router's network up in `prepare`)"
+            raise FlawError(("process", index, key), what)
         for name in (name for name, channel in process.ports.items() if not channel.port):
             remedy = 'write it like { port = 179, framing = "bgp" }'
             keys = ("process", index, "ports", name)
             raise FlawError(keys, f'a router\'s port "{name}" needs its number ({remedy})')
+    _check_nodes(target)
     if "one-master" in target.check.invariants:
         raise FlawError(("check", "invariants"), 'routers have no master (remove "one-master")')
     if BROADCAST in target.check.traffic:
@@ -68,3 +75,31 @@ def check_routers(target: Target) -> None:
         if not re.fullmatch(r"\w[\w.-]{0,100}", name, re.ASCII):
             remedy = 'write it like "frr.conf", with the quotes'
             raise FlawError(("routers", "files", name), f'"{name}" is no file name ({remedy})')
+
+
+def _check_nodes(target: Target) -> None:
+    names, numbers = [each.name for each in target.processes if not each.on], set[int]()
+    for name, node in target.nodes.items():
+        keys = ("routers", "nodes", name)
+        if not re.fullmatch(r"\w[\w.-]{0,62}", name, re.ASCII):
+            raise FlawError(keys, f'"{name}" is no host name (use letters, digits and dashes)')
+        if node.switch in numbers or node.switch > most_routers(target):
+            remedy = f"give each node its own, up to {most_routers(target)}"
+            raise FlawError((*keys, "switch"), f"{name} cannot be switch {node.switch} ({remedy})")
+        numbers.add(node.switch)
+        if not node.processes:
+            raise FlawError((*keys, "processes"), f"{name} runs nothing (list a [[process]])")
+        for process in node.processes:
+            check_choice(process, names, "the routers have no process {}", (*keys, "processes"))
+        for process, command in node.commands.items():
+            check_choice(process, node.processes, "it runs no process {}", (*keys, "commands"))
+            if not command:
+                raise FlawError((*keys, "commands"), f'"{process}" has no command (give one)')
+        try:
+            IPv4Interface(node.management or 0)
+        except ValueError as error:
+            what = f'"{node.management}" is no address (write it like 172.20.20.2/24)'
+            raise FlawError((*keys, "management"), what) from error
+    for index, each in enumerate(target.processes if target.nodes else ()):
+        if each.image and not each.on:
+            raise FlawError(("process", index, "image"), "in a lab, give each node its `image`")

@@ -21,6 +21,7 @@ from winnow.trace.targets.placeholders import placeholders_in
 from winnow.trace.targets.processes import (
     ChannelSpec,
     Command,
+    NodeSpec,
     OpenFlowSpec,
     ProcessSpec,
     RoutersSpec,
@@ -241,6 +242,11 @@ class Target(Settings, frozen=True):
         return DEVICE_ADDRESSES if self.grpc else "openflow_port"
 
     @property
+    def nodes(self) -> dict[str, NodeSpec]:
+        """The routers of a lab, by name."""
+        return self.routers.nodes if self.routers else {}
+
+    @property
     def filed_under(self) -> str:
         """The name under which a farm keeps its bugs, builds and nights."""
         return self.project or self.name
@@ -278,7 +284,8 @@ class Target(Settings, frozen=True):
 
     @property
     def images(self) -> list[Image]:
-        own = filter(None, (self.image, *(each.image for each in self.processes)))
+        parts: list[ProcessSpec | NodeSpec] = [*self.processes, *self.nodes.values()]
+        own = filter(None, (self.image, *(each.image for each in parts)))
         return [*own, *(self.upgrade_from.images if self.upgrade_from else ())]
 
     @property

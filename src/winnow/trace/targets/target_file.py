@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal
 
-from msgspec import Struct, field, structs
+from msgspec import UNSET, Struct, UnsetType, field, structs
 
 from winnow.builds.archive import GIT, is_gits
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
@@ -22,11 +22,23 @@ from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
 from winnow.trace.targets.declaration_checks import check_declarations
 from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
-from winnow.trace.targets.image_keys import check_mounts, image_and_command, mounted_files
+from winnow.trace.targets.image_keys import (
+    WrittenNode,
+    check_mounts,
+    image_and_command,
+    mounted_files,
+    node_of,
+)
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import check_placeholders, texts_in
 from winnow.trace.targets.process_tables import check_processes, own_placeholders
-from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Readiness
+from winnow.trace.targets.processes import (
+    ChannelSpec,
+    Command,
+    ProcessSpec,
+    Readiness,
+    RoutersSpec,
+)
 from winnow.trace.targets.reach import check_traffic
 from winnow.trace.targets.routers import with_defaults_of_routers
 from winnow.trace.targets.target import (
@@ -85,6 +97,10 @@ class _WrittenProcess(ProcessSpec, frozen=True, forbid_unknown_fields=True):
     state: tuple[StatePattern, ...] = ()
 
 
+class _WrittenRouters(RoutersSpec, frozen=True, forbid_unknown_fields=True):
+    nodes: dict[str, WrittenNode] = field(default_factory=dict)  # type: ignore[assignment]
+
+
 class _Document(records.Settings, frozen=True, forbid_unknown_fields=True):
     """A target file as it is parsed.
 
@@ -98,6 +114,7 @@ class _Document(records.Settings, frozen=True, forbid_unknown_fields=True):
     mounts: dict[str, str] = field(default_factory=dict)
     speed_when: Literal["always", "idle"] = "always"  # old files have it, and it is ignored
     process: tuple[_WrittenProcess, ...] = ()
+    routers: _WrittenRouters | UnsetType = UNSET
     state: tuple[StatePattern, ...] = ()
     input: tuple[DeclaredInput, ...] = ()
     invariant: tuple[DeclaredInvariant, ...] = ()
@@ -166,7 +183,8 @@ def check_target(target: Target) -> None:
             raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
         if "{bundle}" in text and target.bundle is None:
             raise FlawError(keys, "there is no {bundle} (name the build's folder in `bundle`)")
-    for name in (*target.env, *(name for each in target.processes for name in each.env)):
+    envs = [each.env for each in target.processes] + [each.env for each in target.nodes.values()]
+    for name in (*target.env, *(name for env in envs for name in env)):
         if not re.fullmatch(r"[^=\0]+", name):
             raise FlawError(("env", name), f'"{name}" cannot name a variable (rename it)')
     for index, state in enumerate(target.states):
@@ -220,6 +238,12 @@ def _target_of(document: _Document, path: Path) -> Target:
     settings |= image_and_command(
         folder, document.image, document.mounts, document.command, (), document.seeds
     )
+    if routers := document.routers:
+        nodes = {
+            name: node_of(table, folder, ("routers", "nodes", name), document.seeds)
+            for name, table in routers.nodes.items()
+        }
+        settings["routers"] = RoutersSpec(routers.files, routers.scratch, nodes)
     declared = document.check.declared + document.invariant
     invariants = document.check.invariants
     if document.check.outage_s and HITLESS not in invariants:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from winnow.trace.flaws import FlawError
 from winnow.trace.topologies.datapath_ids import datapath_id
 from winnow.trace.topologies.generators import numbered_host
-from winnow.trace.topologies.topology import EdgePort, Link, Topology
+from winnow.trace.topologies.topology import EdgePort, Lab, LabHost, LabRouter, Link, Topology
 
 _LAST_NUMBER = re.compile(r"(?<![0-9])[0-9]{1,9}\Z")
 
@@ -32,6 +32,7 @@ class CableEnd(NamedTuple):
 class Drawing:
     nodes: dict[str, dict[str, Any]] = field(default_factory=dict)  # each with its attributes
     cables: list[tuple[CableEnd, CableEnd]] = field(default_factory=list)
+    lab_hosts: tuple[LabHost, ...] | None = None  # if it is a lab, whose names are then kept
 
     def join(self, one: CableEnd, other: CableEnd) -> None:
         for end in (one, other):
@@ -49,8 +50,11 @@ def topology_of(drawing: Drawing) -> Topology:
     ports = iter(_port_numbers([end for cable in drawing.cables for end in cable]))
     links = []
     places: dict[str, list[EdgePort]] = {it: [] for it in drawing.nodes if it not in switches}
+    interfaces: dict[str, dict[str, str]] = {name: {} for name in drawing.nodes}
     for cable in drawing.cables:
         ends = [(end.node, next(ports)) for end in cable]
+        for end, (_, port) in zip(cable, ends, strict=True):
+            interfaces[end.node][str(port)] = end.interface
         (near, near_port), (far, far_port) = sorted(ends, key=lambda end: end[0] in places)
         if near in places:
             raise FlawError((), f"a cable joins the hosts {near} and {far} (put a switch between)")
@@ -67,7 +71,9 @@ def topology_of(drawing: Drawing) -> Topology:
         )
         given = {key: str(it) for key, it in drawing.nodes[name].items() if key in ("mac", "ip")}
         hosts.append(replace(host, name=name, other_ports=tuple(its_ports[1:]) or UNSET, **given))
-    return Topology(tuple(switches.values()), tuple(links), tuple(hosts))
+    routers = tuple(LabRouter(switches[name], name, interfaces[name]) for name in switches)
+    lab = UNSET if drawing.lab_hosts is None else Lab(routers, drawing.lab_hosts)
+    return Topology(tuple(switches.values()), tuple(links), tuple(hosts), lab=lab)
 
 
 def _switch_numbers(drawing: Drawing) -> dict[str, int]:

@@ -3,7 +3,6 @@
 Their libraries take a while to load, so each is imported only when its format is read.
 """
 
-import logging
 import re
 import warnings
 from collections import Counter
@@ -11,9 +10,8 @@ from collections.abc import Callable, Iterable
 from itertools import product, starmap
 from typing import Any
 
-from msgspec import Struct
-
-from winnow.trace.flaws import FlawError, convert, listing
+from winnow.trace.flaws import FlawError
+from winnow.trace.topologies.containerlab import read_lab
 from winnow.trace.topologies.drawings import CableEnd, Drawing
 
 Cable = tuple[CableEnd, CableEnd]
@@ -146,118 +144,6 @@ def _dot_end(written: str) -> CableEnd:
     return CableEnd(*(word.strip('"') for word in re.findall(r'"[^"]*"|[^:]+', written)[:2]))
 
 
-class _LabEnd(Struct):
-    node: str
-    interface: str = ""
-
-
-class _LabLink(Struct):
-    endpoints: tuple[str | _LabEnd, ...] = ()  # a link to the lab's machine has none
-
-
-class _LabNode(Struct):
-    kind: str = ""
-    group: str = ""
-    labels: dict[str, Any] = {}
-
-
-class _LabTopology(Struct):
-    nodes: dict[str, _LabNode | None]
-    links: tuple[_LabLink, ...] | None = None
-    defaults: _LabNode | None = None
-    kinds: dict[str, _LabNode | None] | None = None
-    groups: dict[str, _LabNode | None] | None = None
-
-    def settings_of(self, name: str) -> _LabNode:
-        """A node inherits from its group, then from its kind, and then from the defaults."""
-        own, defaults = self.nodes[name] or _LabNode(), self.defaults or _LabNode()
-        group = (self.groups or {}).get(own.group or defaults.group) or _LabNode()
-        kind = own.kind or group.kind or defaults.kind
-        of_kind = (self.kinds or {}).get(kind) or _LabNode()
-        labels = defaults.labels | of_kind.labels | group.labels | own.labels
-        if re.fullmatch("[1-9][0-9]{0,19}", str(labels.get("dpid"))):
-            labels["dpid"] = int(labels["dpid"])
-        if not re.fullmatch(r"[\w-]*", kind, re.ASCII):
-            raise FlawError((), f'the kind of {name}, "{kind}", is no kind of node (mend it)')
-        return _LabNode(kind.lower(), labels=labels)
-
-
-class _Lab(Struct):
-    topology: _LabTopology
-
-
-_OF_NETLAB = (
-    "this is a topology for netlab (convert it with `netlab create --provider clab`, and give the "
-    "clab.yml that this writes)"
-)
-
-
-def _is_netlabs(document: object) -> bool:
-    return isinstance(document, dict) and "nodes" in document and "topology" not in document
-
-
-def _read_containerlab(text: str) -> Drawing:
-    import yaml  # type: ignore[import-untyped]
-
-    from winnow.trace.topologies.yaml_text import load_as_text
-
-    try:
-        document = load_as_text(text)
-        lab = None if _is_netlabs(document) else convert(document, _Lab).topology
-    except (yaml.YAMLError, ValueError, RecursionError) as error:
-        raise _unreadable("YAML", error) from error
-    except FlawError as flaw:
-        raise FlawError((), f"this is no containerlab topology: {flaw}") from flaw
-    if lab is None:
-        raise FlawError((), _OF_NETLAB)
-    nodes = {name: lab.settings_of(name) for name in lab.nodes}
-    drawing = Drawing({name: dict(node.labels) for name, node in nodes.items()})
-    for link in lab.links or ():
-        ends = [_lab_end(end) for end in link.endpoints]
-        outside = {end.node for end in ends} - nodes.keys()
-        if unknown := outside - {"host", "mgmt-net", "macvlan"}:
-            raise FlawError((), f'a link names "{min(unknown)}", which is no node (add it)')
-        if len(ends) not in (0, 2):
-            raise FlawError((), f"a link of {ends[0].node} has {len(ends)} endpoints (give it two)")
-        if ends and not outside:
-            drawing.join(*ends)
-    _guess_roles(drawing, {name: node.kind for name, node in nodes.items()})
-    return drawing
-
-
-def _guess_roles(drawing: Drawing, kinds: dict[str, str]) -> None:
-    """A lab does not say which nodes forward. One of the kind `linux` with a single cable is taken
-    for a host, and every guess is reported, unless the node's labels or its name decide it.
-    """
-    cables = Counter(end.node for cable in drawing.cables for end in cable)
-    open_nodes = [
-        name
-        for name, labels in drawing.nodes.items()
-        if not (drawing.is_host(name) or "dpid" in labels)
-        and str(labels.get("role")).lower() != "switch"
-    ]
-    leaves = {name for name in open_nodes if kinds[name] == "linux" and cables[name] == 1}
-    for cable in drawing.cables:
-        if len(hosts := leaves & {end.node for end in cable}) == 1:
-            drawing.nodes[hosts.pop()]["role"] = "host"
-    # Any other kind is a network's operating system, unless it is misspelt.
-    guessed = [it for it in open_nodes if kinds[it] in ("linux", "") or cables[it] == 1]
-    for role, is_host in (("host", True), ("switch", False)):
-        if names := [name for name in guessed if drawing.is_host(name) == is_host]:
-            logging.getLogger(__name__).warning(
-                "Note: the lab gives no role to %s, so each is taken for a %s (to decide that, "
-                "give a node the label `role: host` or `role: switch`).",
-                listing(names),
-                role,
-            )
-
-
-def _lab_end(end: str | _LabEnd) -> CableEnd:
-    return (
-        CableEnd(*end.split(":", 1)) if isinstance(end, str) else CableEnd(end.node, end.interface)
-    )
-
-
 # By the ending of a file's name.
 READERS: dict[str, Callable[[str], Drawing]] = {
     ".graphml": _read_graphml,
@@ -265,6 +151,6 @@ READERS: dict[str, Callable[[str], Drawing]] = {
     ".gml": _read_gml,
     ".dot": _read_dot,
     ".gv": _read_dot,
-    ".yml": _read_containerlab,
-    ".yaml": _read_containerlab,
+    ".yml": lambda text: read_lab(text).drawing(),
+    ".yaml": lambda text: read_lab(text).drawing(),
 }

@@ -1,6 +1,7 @@
 """The records that describe a network: its switches, links, hosts and subnets."""
 
 from collections.abc import Collection, Iterable
+from ipaddress import IPv4Address, IPv4Network
 from typing import Annotated
 
 from msgspec import UNSET, Struct, UnsetType
@@ -72,6 +73,33 @@ class HostStart(Struct, frozen=True, forbid_unknown_fields=True):
     port: int
 
 
+class LabRouter(Struct, frozen=True, forbid_unknown_fields=True):
+    switch: int
+    name: str
+    interfaces: dict[str, str]  # the name of each port, by its number
+
+
+class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
+    """A host whose address the lab gives."""
+
+    name: str
+    # The gateway for each prefix, which is "" for the host's own subnet.
+    routes: dict[str, str] = {}
+
+    def next_hop(self, address: str) -> str | None:
+        """The gateway, or the address itself if that is in the host's subnet."""
+        covering = [it for it in self.routes if IPv4Address(address) in IPv4Network(it)]
+        best = max(covering, key=lambda it: IPv4Network(it).prefixlen, default=None)
+        return best and (self.routes[best] or address)
+
+
+class Lab(Struct, frozen=True, forbid_unknown_fields=True):
+    """What a containerlab file says beyond the wiring. Only a target with routers uses it."""
+
+    routers: tuple[LabRouter, ...] = ()
+    hosts: tuple[LabHost, ...] = ()
+
+
 class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     """A network, as a topology file describes it."""
 
@@ -81,6 +109,7 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     spare_ports: tuple[EdgePort, ...] = ()
     subnets: tuple[Subnet, ...] = ()
     reach: tuple[ReachRule, ...] = ()
+    lab: Lab | UnsetType = UNSET
 
     @property
     def host_rows(self) -> list[Host]:

@@ -20,7 +20,7 @@ from winnow.trace.topologies.drawings import topology_of
 from winnow.trace.topologies.generators import GENERATORS, HOSTS_OPTION, generate, with_hosts
 from winnow.trace.topologies.mininet import SHAPES, generate_as_mininet
 from winnow.trace.topologies.other_formats import READERS
-from winnow.trace.topologies.topology import Topology, joined_rows
+from winnow.trace.topologies.topology import Lab, Topology, joined_rows
 
 NO_TOPOLOGY = "none"  # for a target that brings its own switches
 
@@ -124,6 +124,8 @@ def format_topology(topology: Topology) -> str:
             for row in msgspec.to_builtins(getattr(topology, key))
         ]
         parts.append(f'"{key}": [{",".join(rows)}]')
+    if topology.lab:
+        parts.append(f'"lab": {json.dumps(msgspec.to_builtins(topology.lab))}')
     return "{" + ",\n ".join(parts) + "}"
 
 
@@ -160,11 +162,23 @@ def check_topology(topology: Topology) -> None:
         for row in host.rows:
             plug_in(row.switch, row.port, f"host {host.name}", ("hosts", index))
     _check_addresses(topology)
+    _check_lab(topology.lab or Lab())
     names = dict.fromkeys(sorted(topology.names_for_hosts()))
     for index, rule in enumerate(topology.reach):
         check_choice(rule.sender, names, "{} is no host or tenant", ("reach", index, "from"))
         check_choice(rule.to, names, "{} is no host or tenant", ("reach", index, "to"))
         check_traffic(rule.traffic, ("reach", index, "traffic"))
+
+
+def _check_lab(lab: Lab) -> None:
+    for index, host in enumerate(lab.hosts):
+        for prefix, gateway in host.routes.items():
+            try:
+                ipaddress.IPv4Network(prefix)
+                ipaddress.IPv4Address(gateway or 0)
+            except ValueError as error:
+                what = f"a route of host {host.name} is not of IPv4: {error} (mend it)"
+                raise FlawError(("lab", "hosts", index), what) from error
 
 
 def _check_tenants(topology: Topology) -> None:
