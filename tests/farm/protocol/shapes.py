@@ -2,7 +2,7 @@
 
     python -m tests.farm.protocol.shapes    writes shapes.json, once every change is accounted for
 
-docs/changing.md has the rules.
+RECIPES.md has the rules.
 """
 
 import enum

@@ -8,9 +8,7 @@ import pytest
 
 from tests.farm.protocol import shapes
 
-ADVICE = (
-    "run `python -m tests.farm.protocol.shapes` (see docs/changing.md, A message between nodes)"
-)
+ADVICE = "run `python -m tests.farm.protocol.shapes` (see RECIPES.md, A message between nodes)"
 
 
 def test_this_build_can_work_beside_the_recorded_one_or_has_a_new_number() -> None:

@@ -28,7 +28,7 @@ SILENCE_S = 10.0
 
 # Raise this for any change after which old and new stores cannot work together, such as one to what
 # they say to each other. A farm must then be stopped for its upgrade, and `winnow stores` says so.
-# docs/changing.md says which changes need no new number.
+# RECIPES.md says which changes need no new number.
 PROTOCOL = 6
 # Every call carries the protocol, and the identity of the machine for which it is meant.
 PROTOCOL_HEADER, STORE_HEADER = "Winnow-Protocol", "Winnow-Store"
