@@ -4,7 +4,7 @@
 
 `winnow up` listened only on loopback, with no TLS. A team with one server had to run `configure` with its name nine times over, start nine nodes by hand, and make a token for workers. `winnow stores` then told it that the loss of a zone would be survived.
 
-`--add-stores` and `--regrow` already worked, but only for stores that hold blobs. Voters could be replaced, in six manual steps each, and `winnow up` then tried to start the moved store on the old machine. Coordinators could not be added at all.
+`--add-stores` and `--remove-store` already worked, but only for stores that hold blobs. Voters could be replaced, in six manual steps each, and `winnow up` then tried to start the moved store on the old machine. Coordinators could not be added at all.
 
 ## The options
 

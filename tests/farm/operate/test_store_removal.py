@@ -40,7 +40,7 @@ def copies_on(rig: Rig, store: str) -> list[Path]:
 
 async def remove_store7(rig: Rig) -> subprocess.CompletedProcess[str]:
     command = [sys.executable, "-m", "winnow", "configure", "-o", str(rig.farm.config_folder)]
-    command += ["--regrow", "store7"]
+    command += ["--remove-store", "store7"]
     return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
 
 

@@ -48,7 +48,7 @@ BucketEndpoint = Annotated[
         "winnow configure -o config --add-stores s7 --zones s7=a",
         "winnow configure -o config --replace-store store2=s8",
         "winnow configure -o config --erased store2",
-        "winnow configure -o config --regrow store7",
+        "winnow configure -o config --remove-store store7",
     )
 )
 def configure(

@@ -233,7 +233,7 @@ def _go_on(access: Access) -> NoReturn:
 
 
 def remove_store(access: Access, name: str) -> None:
-    """The part of `winnow configure --regrow` that talks to the stores."""
+    """The part of `winnow configure --remove-store` that talks to the stores."""
     from winnow.farm.operate import store_removal
 
     def tell(count: int) -> None:

@@ -2,7 +2,7 @@
 
     `winnow configure`                       writes a change into the files
     a machine that the change brings in      enters it in the record (ledger/arrival.py)
-    or `configure --regrow` itself     (operate/store_removal.py)
+    or `configure --remove-store` itself     (operate/store_removal.py)
     a quorum of the voters                   commit it: blobs count only under a record that they
                                              all have (blobs/membership.py), and new voters only in
                                              an epoch that they have started (ledger/epochs.py)
