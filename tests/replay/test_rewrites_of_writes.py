@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tests.replay.test_rewrites import ALONE, DEAD_LINK, DOWN, MOMENT_S, Story
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
-from winnow.trace.targets.devices import P4RuntimeSpec
+from winnow.trace.targets.devices import GnmiSpec, P4RuntimeSpec
 
 ON_P4RUNTIME = replace(ALONE, p4runtime=P4RuntimeSpec())
 EARLIER = Line("link-down", a=1, b=4)
@@ -27,6 +27,17 @@ def test_a_write_is_dropped_if_its_connection_broke_just_after_the_news() -> Non
         Selector(3, "to-switch", "WRITE_REQUEST"),
         DOWN,
     )
+
+
+def test_a_break_in_an_earlier_burst_is_not_taken_for_the_accident() -> None:
+    forms = Story(ON_P4RUNTIME).do(SETTLE, RESET, SETTLE, EARLIER, DOWN).ending_in(*DEAD_LINK)
+    assert "news-during-a-write" in forms and "lost-write" not in forms
+
+
+def test_a_reboot_loses_a_write_only_if_the_switch_keeps_the_rest() -> None:
+    inputs = SETTLE, DOWN, Line("switch-down", switch=3), Line("switch-up", switch=3)
+    for target, is_offered in ((replace(ALONE, gnmi=GnmiSpec()), True), (ON_P4RUNTIME, False)):
+        assert ("lost-write" in Story(target).do(*inputs).ending_in(*DEAD_LINK)) == is_offered
 
 
 def test_an_openflow_recording_is_offered_neither() -> None:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.cli.test_commands import as_json
 from tests.testbed.toys import LINK_DOWN, run
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.devices import GnmiSpec
 from winnow.trace.targets.target import Check
 from winnow.trace.targets.target_file import load_target
@@ -19,6 +20,7 @@ def test_the_two_target_files_differ_only_in_their_bugs() -> None:
     clean, buggy = load_target(FULMAR), load_target(FULMAR / "buggy.toml")
     assert replace(buggy, env=clean.env) == clean
     assert clean.check.invariants == ("crash", "exception", "loop", "blackhole", "intent")
+    assert clean.fuzz_weights == {"host-move": 0}
 
 
 @pytest.mark.parametrize("bug", BUGS)
@@ -46,3 +48,10 @@ def test_an_intent_that_is_never_written_gives_no_verdict(tmp_path: Path) -> Non
     target = replace(load_target(FULMAR), gnmi=GnmiSpec(tls=True, intent="{state_dir}/none.json"))
     summary = run(tmp_path, target, LINK_DOWN).summary
     assert summary.violation is None and "none.json" in summary.unjudged
+
+
+def test_several_replicas_cannot_keep_the_intent_in_folders_of_their_own(tmp_path: Path) -> None:
+    text = 'replicas = 2\ncommand = ["true"]\n[gnmi]\nintent = "{state_dir}/intent.json"'
+    (tmp_path / "target.toml").write_text(text)
+    with pytest.raises(BadInputError, match="one replica"):
+        load_target(tmp_path)

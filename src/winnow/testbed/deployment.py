@@ -147,7 +147,6 @@ class Deployment:
         )
 
     def _make_intent(self) -> "Intent | None":
-        """The file is replica 0's, if each replica has one."""
         if not (self.target.gnmi and INTENT in self.target.check.invariants):
             return None
         from winnow.fabric.grpc.gnmi.intent import Intent

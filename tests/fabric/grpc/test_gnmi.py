@@ -188,6 +188,21 @@ def test_the_intent_holds_once_nothing_beneath_its_paths_is_missing_or_extra(
     assert (intent.complaint(None), intent.why_unknown) == (None, "")
 
 
+def test_a_new_intent_is_seen_though_the_files_size_and_time_are_the_same(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (file := tmp_path / "intent.json").write_text(json.dumps({1: {ETH1: {"mtu": 9000}}}))
+    found = file.stat()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "stat", lambda *_, **__: found)
+        patch.setattr("time.time_ns", lambda: found.st_ctime_ns)
+        intent = Intent(file, two_devices())
+        intent.look()
+        file.write_text(json.dumps({1: {ETH1: {"mtu": 1500}}}))
+        complaint = intent.complaint(None)
+    assert "1500 is intended" in str(complaint)
+
+
 @pytest.mark.parametrize("text", [None, "{", "[]", "{}", '{"x": {}}', '{"1": {"/system": {}}}'])
 def test_an_intent_that_cannot_be_used_is_unknown_until_it_is_replaced(
     text: str | None, tmp_path: Path

@@ -10,29 +10,50 @@ In the first, the news has often been delivered before the write was sent, and w
 it. No ordering of the recording then shows the race.
 """
 
+import re
 from collections.abc import Iterator
 from itertools import combinations
 
 from winnow.replay.graph import Edge
-from winnow.replay.rewrites.recording import FailedRun, numbers_of
+from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, before
+from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 
 _MOST_CHANGES = 3
 
 
 def unanswered_write(recording: FailedRun) -> Iterator[Rewrite]:
-    """Offers the second accident if the recording has it, and otherwise the first."""
-    if recording.target.protocol.answers_writes and recording.witness.path:
+    """Offers the second accident if the last burst has it, and otherwise the first."""
+    if recording.target.protocol.answers_writes and _suspects(recording):
         yield from list(_lost_write(recording)) or _news_during_a_write(recording)
 
 
+def _suspects(recording: FailedRun) -> set[int]:
+    """The switches on the frame's path, or the one that is not configured as intended."""
+    misconfigured = re.findall(r"^Switch (\d+) has ", recording.witness.text)
+    return {*(hop.switch for hop in recording.witness.path), *map(int, misconfigured)}
+
+
+def _may_lose_a_write(recording: FailedRun, step: PastInput) -> bool:
+    """A reboot does so only if the switch keeps all else that it was told."""
+    if plain_kind_of(step.line) == "switch-down":
+        return bool(recording.target.gnmi and recording.target.gnmi.persistent)
+    is_break = step.line.do in ("channel-down", "channel-reset")
+    return is_break and (step.is_at_master or not recording.has_masters)
+
+
 def _lost_write(recording: FailedRun) -> Iterator[Rewrite]:
-    on_the_path = {hop.switch for hop in recording.witness.path}
-    breaks = (it for it in recording.recent if it.line.do in ("channel-down", "channel-reset"))
-    for fault in (it for it in breaks if it.is_at_master and it.line.switch in on_the_path):
+    suspects, last_burst = _suspects(recording), recording.steps[-1].burst
+    for fault in recording.recent:
+        is_fresh = (fault.recovery or fault).burst == last_burst
+        if not (is_fresh and fault.line.switch in suspects and _may_lose_a_write(recording, fault)):
+            continue
         write = Selector(fault.line.switch, "to-switch", recording.target.protocol.entry_write)
-        for change in [it for it in recording.met_by(fault) if it.is_change][:_MOST_CHANGES]:
+        changes = (it for it in recording.met_by(fault) if it.is_change)
+        # A switch's own reboot brings it no write.
+        others = [it for it in changes if it.line.port or it.line.switch != fault.line.switch]
+        for change in others[:_MOST_CHANGES]:
             calm = [SETTLE] if change.failure else []
             extras = before(change.number, *calm, Line("drop", selector=write))
             inputs = numbers_of((change.failure, change))

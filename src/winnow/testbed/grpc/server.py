@@ -51,6 +51,7 @@ class CallEnded(NamedTuple):
 class Refused(NamedTuple):
     """A call has been ended with an error, because its bytes could not be read."""
 
+    stream: int
     path: str
     why: str
 
@@ -127,7 +128,7 @@ class GrpcServer:
                 yield Request(number, stream.path, body)
         except CallError as error:
             self.finish(number, error.as_status())
-            yield Refused(stream.path, error.text)
+            yield Refused(number, stream.path, error.text)
             yield CallEnded(number, stream.path, is_cancelled=True)
 
     def send(self, number: int, body: bytes) -> None:

@@ -43,6 +43,7 @@ class _Transport:
     def __init__(self, numbers: "count[int]") -> None:
         self.server = GrpcServer()
         self.calls: dict[int, int] = defaultdict(numbers.__next__)  # by their HTTP/2 streams
+        self.refused: set[int] = set()  # the streams that the switch has ended with an error
 
 
 class Session(ControlConnection):
@@ -94,6 +95,7 @@ class Session(ControlConnection):
             port.exchange.recording.warn(_NOT_GRPC.format(port.replica, error))
             self._end(transport)
             return
+        transport.refused.clear()  # the server drops what comes later on an ended stream
         for each in happened:
             if self.is_open:  # to drop a message may have reset the connection
                 self._follow(transport, each)
@@ -102,6 +104,8 @@ class Session(ControlConnection):
 
     def _follow(self, transport: _Transport, event: Request | CallEnded | Refused) -> None:
         method, warn = self._device.methods.get(event.path), self._port.exchange.recording.warn
+        if event.stream in transport.refused:
+            return  # it came in the same read as the request that ended its call
         if isinstance(event, Refused):
             warn(f"a switch refused a call of {event.path[:100]}: {event.why}")
         elif method is None:
@@ -137,6 +141,7 @@ class Session(ControlConnection):
         if message.type not in _STREAMED and message.subtype != "part":
             status = rpc.Status.FromString(message.body) if message.type == "ERROR" else None
             transport.server.finish(stream, status)
+            transport.refused.update([] if status is None else [stream])
             del self._streams[message.call], transport.calls[stream]
         transport.wire.write(transport.server.take_output())
 

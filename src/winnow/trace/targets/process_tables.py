@@ -78,8 +78,10 @@ def _check_devices(target: Target) -> None:
     invariants, keys = target.check.invariants, ("check", "invariants")
     if target.gnmi and "one-master" in invariants:
         raise FlawError(keys, 'gNMI devices have no master (remove "one-master")')
-    if target.gnmi and not {*placeholders_in(target.gnmi.intent)} <= {"here", "state_dir"}:
-        raise FlawError(("gnmi", "intent"), "the file must be in {here} or {state_dir}")
+    folders = {"here", "state_dir"} if target.replicas == 1 else {"here"}
+    if target.gnmi and not {*placeholders_in(target.gnmi.intent)} <= folders:
+        text = "the file must be in {here}, or in the {state_dir} of a manager with one replica"
+        raise FlawError(("gnmi", "intent"), text)
     if INTENT in invariants and not (target.gnmi and target.gnmi.intent):
         raise FlawError(keys, '"intent" has no file to go by (name one in `intent` under [gnmi])')
 

@@ -255,6 +255,8 @@ def _target_of(document: _Document, path: Path) -> Target:
         invariants += (INTENT,)
     settings["check"] = structs.replace(document.check, declared=declared, invariants=invariants)
     settings |= {f"fuzz_{key}": value for key, value in structs.asdict(document.fuzz).items()}
+    if document.gnmi:  # its devices pass no frame on to the manager, which so learns of no move
+        settings["fuzz_weights"] = {"host-move": 0.0, **document.fuzz.weights}
     states = [structs.replace(state, process=each.name) for each in tables for state in each.state]
     target = Target(
         **settings,

@@ -8,6 +8,7 @@ A device is as intended if to replace each of those paths with its value would c
 """
 
 import json
+import time
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -18,12 +19,14 @@ from winnow.fabric.grpc.switch import GrpcSwitch
 from winnow.fabric.network import Network
 
 _Wanted = dict[str, object]  # by path
+_COARSEST_FILE_TIME_NS = 2 * 10**9
 
 
 class Intent:
     def __init__(self, file: Path, network: Network) -> None:
         self._file, self._network = file, network
-        self._stamp: object = None
+        self._stamp: tuple[int, int, int] | None = None
+        self._content: bytes | str | None = None  # or why the file could not be read
         self._wanted: dict[int, _Wanted] = {}
         # For each switch, the configuration and the intent that were last found to be equal.
         self._met: dict[int, tuple[Leaves, _Wanted]] = {}
@@ -40,17 +43,26 @@ class Intent:
         """Reads the file if it has changed, and then has the invariants checked again."""
         try:
             found = self._file.stat()
-            stamp: object = (found.st_ino, found.st_mtime_ns, found.st_size)
+            stamp = found.st_ino, found.st_ctime_ns, found.st_size
+            if stamp == self._stamp:
+                return
+            # A file's time is coarse, so one that has just changed may change again unseen.
+            is_old = time.time_ns() - found.st_ctime_ns > _COARSEST_FILE_TIME_NS
+            content: bytes | str = self._file.read_bytes()
+            self._stamp = stamp if is_old else None
         except OSError as error:
-            stamp = error.errno
-        if stamp == self._stamp:
+            content, self._stamp = str(error.strerror), None
+        if content != self._content:
+            self._content, self._why_unread, self._why_wrong = content, "", ""
+            self._network.revision += 1
+            self._take(content)
+
+    def _take(self, content: bytes | str) -> None:
+        if isinstance(content, str):
+            self._why_unread = content
             return
-        self._stamp, self._why_unread, self._why_wrong = stamp, "", ""
-        self._network.revision += 1
         try:
-            self._wanted = _by_switch(json.loads(self._file.read_bytes()), self._network.switches)
-        except OSError as error:
-            self._why_unread = str(error.strerror)
+            self._wanted = _by_switch(json.loads(content), self._network.switches)
         except (ValueError, RecursionError) as error:
             self._why_unread = str(error)
 

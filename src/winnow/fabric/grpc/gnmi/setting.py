@@ -68,7 +68,8 @@ def write(config: Leaves, schema: Schema, path: Path, value: object, *, replaces
     """Puts a scalar or a JSON tree at a path. If it `replaces`, all else beneath the path goes."""
     _check_path(schema, path)
     leaves = dict(_flattened(schema, path, value))
-    if replaces:
+    # An entry that is new has nothing to delete, and to look for that takes a while.
+    if replaces and all(each in config for each in _key_leaves(path)):
         _delete(config, schema, path)
     for leaf, own in leaves.items():
         keys = _key_leaves(leaf)
@@ -109,7 +110,7 @@ def _require_configurable(schema: Schema, path: Path) -> None:
 
 def _delete(config: Leaves, schema: Schema, path: Path) -> None:
     """To delete what is not there is no error. A key's leaf goes only with its entry."""
-    if not schema.has(path) or "state" in names_of(path):
+    if "state" in names_of(path) or not (names_of(path) in schema.nodes or schema.has(path)):
         _require_configurable(schema, path)
     depths = {leaf: at for leaf in config if (at := matched_depth(path, leaf)) is not None}
     for leaf, depth in depths.items():

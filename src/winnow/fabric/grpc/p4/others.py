@@ -109,6 +109,8 @@ def check_content(pipeline: Pipeline, kind: str, given: Proto) -> str:
     """Checks an entity that is written, and returns any doubt of it."""
     if kind in _OF_THE_ENGINE:
         ports_of(given)
+        if any(each.backup_replicas for each in given.replicas):
+            return "a backup replica cannot be mapped"
     elif kind == "action_profile_member":
         read_action(pipeline, given.action)
     if KINDS[kind].is_harmless or pipeline.is_unrelated(kind):
