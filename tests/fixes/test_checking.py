@@ -194,7 +194,7 @@ def test_fresh_seeds_are_drawn_several_times_though_the_machine_spoils_every_cle
     assert check.report().verdict == "still-there"
 
 
-@pytest.mark.parametrize(("one_in", "verdict"), [(1, "fixed"), (5, "fixed"), (12, "inconclusive")])
+@pytest.mark.parametrize(("one_in", "verdict"), [(1, "fixed"), (12, "fixed"), (99, "inconclusive")])
 def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unsteered(
     one_in: int, verdict: str
 ) -> None:
@@ -208,7 +208,7 @@ def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unst
             is_hit = is_old and (trial is result or len(trial.old) % one_in == 0)
             (trial.old if is_old else trial.new).append(HIT if is_hit else CLEAN)
     assert check.report().verdict == verdict
-    assert len(unsteered.new) < 50
+    assert len(unsteered.new) <= min(7 * one_in, 90)
 
 
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:

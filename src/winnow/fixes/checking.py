@@ -44,6 +44,10 @@ Idle time is skipped on both builds, if the recording or the old build shows tha
 with that. The new build must then pass the result in real time too, as often as it would have to if
 the bug came every time. A change may have hidden the bug only from skipping.
 
+Where `grace` is long and dear, most replays of both builds only *glance* at its first seconds. That
+can clear a build and never blame one: anything amiss in a glance has the trace replayed in full.
+Each trace but the many delays is watched in full at least once, and the result seven times.
+
 A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
 It judges by the same rules, and takes two rounds for a dependable result.
 """
@@ -65,6 +69,9 @@ DEFAULT_CONFIDENCE = 0.99
 # A measured trace in which the old build seldom fails is replayed often enough to show a bug that
 # comes once in so many replays. That is one less than the above, since it may also stop earlier.
 _RAREST_ONE_IN = PATIENCE - 1
+# Steering finds bugs that are rare without it. So their replays without it are given up only when
+# the old build fails in fewer than about one in so many.
+_PATIENCE_UNSTEERED = 30
 # A neighbour that only searches gets one in so many of the replays that it takes to see the bug.
 # Four of the delays fall in the window of most races, and the longest ending is dear.
 _SEARCHERS_SHARE = 4
@@ -120,13 +127,9 @@ class BugCheck:
         self._take(None if is_hurried else 1)
 
     def _take(self, most: int | None = None) -> None:
-        """Reads further trials. It stops at one that may not be needed, since those come last."""
         try:
-            if not self._trials or self._is_needed(self._trials[-1]):
-                for trial in islice(self._untaken, most):
-                    self._trials.append(trial)
-                    if not self._is_needed(trial):
-                        break
+            for trial in islice(self._untaken, most):
+                self._trials.append(trial)
         except BadInputError as error:  # a trace cannot be read, or not be compared with the build
             self._obstacle = str(error)
 
@@ -175,7 +178,7 @@ class BugCheck:
         """
         if not self._is_hurried:
             return [(self._result, False)]
-        deciding = dict.fromkeys(filter(None, (each.unless_seen_in for each in self._others)))
+        deciding = dict.fromkeys(it for each in self._others for it in each.unless_seen_in)
         on_old = [(each, True) for each in deciding] * self._assurance.replays_to_see(_DEPENDABLE)
         return self._wishes(self._result) + on_old
 
@@ -254,14 +257,15 @@ class BugCheck:
             to_count = _TO_COMPARE_RATES * assurance.replays_to_see(1 / PATIENCE)
         if trial.is_measured:
             pairs = trial.chances_in(old) + max(assurance.hits_needed - count(old).reproduced, 0)
-            is_too_rare = is_futile(trial.chances_in(old), count(old).reproduced)
+            patience = _PATIENCE_UNSTEERED if trial.lacks_steering else PATIENCE
+            is_too_rare = is_futile(trial.chances_in(old), count(old).reproduced, patience)
             if trial is not self._result and (is_too_rare or not trial.lacks_steering):
                 pairs = min(pairs, assurance.replays_to_see(1 / PATIENCE))
             return max(pairs, assurance.least_clean, to_count)
         if not self._is_needed(trial):
             return 0
         if trial.kind == "real-time":
-            is_needed = any(each.skipped_s for each in self._result.of_new)
+            is_needed = any(each.skipped_s or each.is_a_glance for each in self._result.of_new)
             return is_needed * max(assurance.hits_needed, assurance.least_clean, to_count)
         if trial.kind == "longer-ending":
             # On a crowded machine it may never count. The verdict then names a shorter ending.
@@ -280,8 +284,10 @@ class BugCheck:
         )
 
     def _is_needed(self, trial: PairedReplays) -> bool:
-        other = trial.unless_seen_in
-        return not (other and (hits_among(other.of_old) or (other, True) in self._wishes(other)))
+        return not any(
+            hits_among(other.of_old) or (other, True) in self._wishes(other)
+            for other in trial.unless_seen_in
+        )
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
@@ -335,8 +341,10 @@ class BugCheck:
         traces = (each for each in self._others if each.result is None)
         if skipped := [each.name for each in traces if any(it.skipped_s for it in each.of_new)]:
             yield f"so may one that needs both real time and the {' or the '.join(skipped)}"
-        if delays := sum(each.kind == "one-of-many-delays" for each in self._others if each.new):
+        if delays := self._delays_tried():
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
+        if any(it.is_a_glance or each.delays > 1 for each in self._others for it in each.of_new):
+            yield "so may one that has both moved to other timing and put its harm off"
         if longest_s := max(map(_ending_survived_s, self._trials)):
             longest = f"{self._result.name} with {longest_s:,.0f} s more at its end"
             yield f"so may a later timer, since the longest run that it survives is the {longest}"
@@ -349,6 +357,11 @@ class BugCheck:
             ]:
                 yield f"but the {trial.name} meets another bug ({count(others).complaint})"
                 break
+
+    def _delays_tried(self) -> int:
+        made = [each for each in self._others if each.kind == "one-of-many-delays" and each.new]
+        alone = sum(each.delays == 1 for each in made)
+        return alone or sum(each.delays for each in made)
 
     def _doubts(self) -> Iterator[str]:
         """Yields each reason for which the new build cannot pass, or "", the weightiest first."""

@@ -22,7 +22,9 @@ from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_ju
 from winnow.fixes.neighbourhood import (
     WIDEST_STEP_S,
     Neighbour,
+    after_a_round,
     finer_delays,
+    in_shared_starts,
     neighbours_of,
     with_delays,
     with_many_delays,
@@ -51,6 +53,9 @@ from winnow.trace.targets.target import Target
 _ROUND_IN_SLOTS = 4
 _REPLAYS_AT_A_GLANCE = 2
 _WORTH_SKIPPING_S = 1.0  # of idle time in a replay
+# If a controller takes this long to start, and fewer replays run at once than this, then up to so
+# many delays share one start.
+_DEAR_START_S, _FEW_AT_ONCE, _DELAYS_FOR_A_START = 2.0, 32, 20
 
 
 class Pace(NamedTuple):
@@ -122,9 +127,10 @@ def _compare(
     pace: Pace,
 ) -> dict[str, BugCheck]:
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
+    in_this_round: set[tuple[PairedReplays, bool]] = set()
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
-        for trace, trial in _with_neighbours(iter(traces)):
+        for trace, trial in _with_neighbours(iter(traces), site.at_once < _FEW_AT_ONCE):
             if trial.result is None:
                 recorded = trace.cover.header.target
                 judged = comparable_build(recorded, build)  # which may refuse it
@@ -142,7 +148,9 @@ def _compare(
         # If the check has gone on after a hit in this trace, that may be another bug's.
         is_decisive = not (is_old or hits_among(trial.new))
         order = orders[trial, is_old]._replace(real_time=trial.needs_real_time)
-        return order._replace(check=check, is_decisive=is_decisive)
+        may_glance = trial.may_glance(is_old, is_first=(trial, is_old) not in in_this_round)
+        in_this_round.add((trial, is_old))
+        return order._replace(check=check, is_decisive=is_decisive, may_glance=may_glance)
 
     checks = {bug: BugCheck(trials_of(bugs[bug]), assurance, pace.is_hurried) for bug in bugs}
     so_far = 0
@@ -153,9 +161,11 @@ def _compare(
         share = math.ceil(size / len(wishes)) if len(wishes) > 1 else None
         wanted = [(check, *each) for check, wish in wishes.items() for each in wish[:share]]
         so_far += len(wanted)
+        in_this_round.clear()
         made = runs_for(site, [order_for(*each) for each in wanted])
         for (_, trial, is_old), runs in zip(wanted, made, strict=True):
             worst = worst_of(runs, trial.violation)[1]
+            worst = replace(worst, is_a_glance=any(each.is_a_glance for each in runs))
             if worst.outcome == "reproduced" or not any(each is UNMADE for each in runs):
                 (trial.old if is_old else trial.new).append(worst)
                 trial.has_troubled_its_own_judge |= not is_old and runs[-1].is_unknown
@@ -198,7 +208,7 @@ def rounds_that_hits_took(result: Trace) -> int | None:
 
 
 def _with_neighbours(
-    traces: Iterator[FailingTrace],
+    traces: Iterator[FailingTrace], may_share_starts: bool
 ) -> Iterator[tuple[Replayable, PairedReplays]]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
     different timing, and then the bug's other traces.
@@ -219,7 +229,9 @@ def _with_neighbours(
     few_rounds = rounds_that_hits_took(trace) if own_plan.repeat > 1 else None
     steering_seed = steering_seed_in(own_plan.seeds)
 
-    def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
+    def copies(
+        neighbours: dict[str, Neighbour], *unless_seen_in: PairedReplays
+    ) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind, ending_s) in neighbours.items():
             name = f"{result.name} {words}"
             varied = replace(trace, attachments={PLAN: msgpack.encode(plan)})
@@ -228,10 +240,25 @@ def _with_neighbours(
                 name, result.violation, of_result, has_other_seeds, kind, ending_s
             )
             replays.is_minimal = result.is_minimal
+            replays.unless_seen_in, replays.delays = unless_seen_in, 1 + len(plan.later_rounds)
             replays.lacks_steering = steering_seed_in(plan.seeds) != steering_seed
             yield VariedTrace(name, varied), replays
 
-    yield from copies(neighbours_of(own_plan, few_rounds=few_rounds))
+    def many_delays(
+        delayed: dict[str, Neighbour], *unless_seen_in: PairedReplays
+    ) -> Iterator[tuple[VariedTrace, PairedReplays]]:
+        """They share starts if those are dear, and if the old build shows that they may."""
+        starts = math.ceil(len(delayed) / _DELAYS_FOR_A_START) if second_round else 0
+        yield from copies(in_shared_starts(delayed, starts), *unless_seen_in)
+        yield from copies(delayed, *unless_seen_in, *(each for _, each in second_round))
+
+    near = neighbours_of(own_plan, few_rounds=few_rounds)
+    delayed = {words: it for words, it in near.items() if it.kind == "one-of-many-delays"}
+    is_dear = may_share_starts and trace.summary.startup_s >= _DEAR_START_S
+    second_round = [*copies(after_a_round(own_plan))] if is_dear and delayed else []
+    yield from copies({words: it for words, it in near.items() if words not in delayed})
+    yield from second_round
+    yield from many_delays(delayed)
     for each in traces:
         replays = PairedReplays(
             each.name,
@@ -245,6 +272,4 @@ def _with_neighbours(
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
     for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
         yield probe, replays
-        for varied, finer in copies(with_many_delays(own_plan, finer_delays(), few_rounds)):
-            finer.unless_seen_in = replays
-            yield varied, finer
+        yield from many_delays(with_many_delays(own_plan, finer_delays(), few_rounds), replays)

@@ -8,6 +8,7 @@ import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Set as AbstractSet
 from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -35,6 +36,8 @@ from winnow.trace.violation import Violation
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
 _LOOK_AT_CORES_S = 0.1
+# A replay in real time with so long a `grace` lends its core out, while this much of one is idle.
+_LONG_SLEEP_S, _IDLE_TO_LEND = 6.0, 0.7
 
 # Stands for a replay that was left out or stopped, since it was needless or the time was up.
 UNMADE = Attempt("inconclusive", "", reason="it was not made", has_run=False)
@@ -126,6 +129,7 @@ class ReplayOrder(NamedTuple):
     # If this replay reproduces the bug, the site may leave out all other orders of this `check`.
     is_decisive: bool = False
     check: object = None
+    may_glance: bool = False  # a site need not heed this; see testbed/settling/glance.py
 
     def __str__(self) -> str:
         by = self.build.judging.by if self.build and self.build.judging else "recorded"
@@ -146,20 +150,33 @@ class ReplaySite(Protocol):
         """
 
 
-def _idle_cores() -> int:
-    """Measures how many of the cores that this process may use are idle. It gives at least 1."""
+class _CoreMeter:
+    """Measures how many of the cores that this process may use are idle."""
 
-    def busy_s() -> float:
-        names = {f"cpu{core}" for core in cores}
+    def __init__(self) -> None:
+        self._names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        self._last = time.monotonic(), self._busy_s()
+
+    def _busy_s(self) -> float:
         rows = (row.split() for row in Path("/proc/stat").read_text().splitlines())
+        own = (row for row in rows if row[0] in self._names)
         # The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-        ticks = sum(int(row[at]) for row in rows if row[0] in names for at in (1, 2, 3, 6, 7, 8))
+        ticks = sum(int(row[at]) for row in own for at in (1, 2, 3, 6, 7, 8))
         return ticks / os.sysconf("SC_CLK_TCK")
 
-    cores = os.sched_getaffinity(0)
-    before_s, began_s = busy_s(), time.monotonic()
+    def idle_cores(self) -> float:
+        """Since it was last asked. It gives 0 if that is too short a time to tell."""
+        (then_s, busy_then_s), now_s = self._last, time.monotonic()
+        if now_s - then_s < _LOOK_AT_CORES_S:
+            return 0.0
+        self._last = now_s, self._busy_s()
+        return len(self._names) - (self._last[1] - busy_then_s) / (now_s - then_s)
+
+
+def _idle_cores() -> int:
+    meter = _CoreMeter()
     time.sleep(_LOOK_AT_CORES_S)
-    return max(1, round(len(cores) - (busy_s() - before_s) / (time.monotonic() - began_s)))
+    return max(1, round(meter.idle_cores()))
 
 
 class LocalReplays:
@@ -195,15 +212,20 @@ class LocalReplays:
         def is_wanted(number: int) -> bool:
             return orders[number].check not in decided and time.monotonic() < self._deadline_s
 
-        for number, attempt in side_by_side(replays, self.at_once, self._crowding, is_wanted):
+        sleepers = {at for at, order in enumerate(orders) if _mostly_sleeps(order)}
+        made = side_by_side(replays, self.at_once, self._crowding, is_wanted, sleepers)
+        for number, attempt in made:
             attempts[number] = attempt
-            if orders[number].is_decisive and attempt.outcome == "reproduced":
+            is_hit = attempt.outcome == "reproduced" and not attempt.is_a_glance
+            if orders[number].is_decisive and is_hit:
                 decided.add(orders[number].check)
             self._tell(orders[number], attempt)
         return attempts
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
-        return self._replayer_for(order).attempt(real_time=order.real_time)
+        replayer = self._replayer_for(order)
+        replayer = replayer.glancing() if order.may_glance else replayer
+        return replayer.attempt(real_time=order.real_time)
 
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
         known = self._replayers.setdefault(order.trace, [])
@@ -214,18 +236,26 @@ class LocalReplays:
         return next(replayer for build, replayer in known if build == order.build)
 
 
+def _mostly_sleeps(order: ReplayOrder) -> bool:
+    is_real_time = order.real_time and isinstance(order.trace, FailingTrace)
+    return is_real_time and order.trace.cover.header.target.check.grace_s >= _LONG_SLEEP_S
+
+
 def side_by_side(
     replays: Sequence[tuple[Callable[[], Attempt], float]],
     at_once: int,
     crowding: Crowding | None = None,
     is_wanted: Callable[[int], bool] = lambda _index: True,
+    sleepers: AbstractSet[int] = frozenset(),
 ) -> Iterator[tuple[int, Attempt]]:
     """Runs replays in other processes, and yields the index and the outcome of each as it ends.
 
     Each replay comes with the seconds after which it is taken to hang. Fewer than `at_once` run at
     a time while they are short of CPU, which `crowding` remembers from one call to the next.
-    A replay that is no longer wanted is stopped, or never started.
+    A replay that is no longer wanted is stopped, or never started. Each of the `sleepers` lends its
+    place to a further replay, from the time that a core is seen to be idle.
     """
+    meter, lent = _CoreMeter(), 0
     waiting, running = deque(range(len(replays))), set[int]()
     crowding = crowding or Crowding()
     # The pool tells its processes which replay to run by a subsequence, so that holds the index.
@@ -234,15 +264,18 @@ def side_by_side(
             for index in [*filterfalse(is_wanted, running)]:
                 pool.stop(index)
                 running.remove(index)
-            while waiting and len(running) < crowding.slots(at_once):
+            lent = min(lent, asleep := len(running & sleepers))
+            if at_once > 1 and lent < asleep and meter.idle_cores() >= _IDLE_TO_LEND:
+                lent += 1
+            while waiting and len(running) - lent < crowding.slots(at_once):
                 if is_wanted(index := waiting.popleft()):
                     pool.start(index, Subsequence((index,)), Path(), replays[index][1])
                     running.add(index)
             if not running:
                 return
-            ended = pool.collect(timeout_s=1.0)
+            ended = pool.collect(timeout_s=_LOOK_AT_CORES_S * 4 if sleepers else 1.0)
             for attempt in ended.values():
-                crowding.learn(attempt.was_starved, len(running))
+                crowding.learn(attempt.was_starved, max(len(running) - lent, 1))
             running -= ended.keys()
             yield from ended.items()
 

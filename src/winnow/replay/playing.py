@@ -27,6 +27,7 @@ from winnow.trace.violation import Violation
 
 MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
+_LONGEST_REAL_ENDING_OF_A_ROUND_S = 5.0  # for a neighbour, unless it is its last round
 _MOST_PASSED = 6  # each costs a whole `grace`
 
 # For each input, the live replica that stood for each recorded one as it went in.
@@ -87,7 +88,11 @@ class ReplayPlayer(Player):
             self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
 
     def play(self, cues: Iterable[Cue]) -> None:
+        self._run.has_rounds_left = self.rounds < self._plan.repeat
         super().play(map(keeping_its_calm, cues))
+
+    def _variant_of(self, round_index: int, first_variant: int) -> int:
+        return super()._variant_of(0 if self._plan.later_rounds else round_index, first_variant)
 
     def _may_go_on(self) -> bool:
         is_stopped = self._drift or self.has_had_enough()
@@ -106,7 +111,7 @@ class ReplayPlayer(Player):
     def _for_next_round(self, cues: Sequence[Cue]) -> Sequence[Cue]:
         """Leaves the inputs their numbers, so that a violation names them as the recording does."""
         self._rounds_began_at.append(self._testbed.recording.next_position)
-        return cues
+        return self._plan.later_rounds[self.rounds - 2] if self._plan.later_rounds else cues
 
     def _renumber_earlier_rounds(self) -> None:
         recording, starts = self._testbed.recording, self._rounds_began_at
@@ -123,8 +128,11 @@ class ReplayPlayer(Player):
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
-        if cue.is_last and self._plan.ending_real_s:
-            self._wait_for_the_end(cue, self._testbed.poller.real_s + self._plan.ending_real_s)
+        real_s = self._plan.ending_real_s
+        if self._plan.is_neighbour and self._run.has_rounds_left:
+            real_s = real_s or _LONGEST_REAL_ENDING_OF_A_ROUND_S
+        if cue.is_last and real_s:
+            self._wait_for_the_end(cue, self._testbed.poller.real_s + real_s)
             return
         super()._wait_for(cue)
         while self._carries_on():

@@ -30,7 +30,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_WORKERS_TO_HURRY = 14  # or cores: the pairs of a dependable result can then all run at once
+_WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
+_CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
 _TELL_EVERY_S = 3.0
 
 BugArgument = Annotated[
@@ -125,12 +126,12 @@ def fixed(
 
         client = with_workers(connect())
         site = FarmReplays(client, deadline_s=deadline_s, tell=progress.count)
-        workers = client.farm().workers
+        is_hurried = client.farm().workers >= _WORKERS_TO_HURRY
     else:
         install_by(deadline_s, comparable_build(recorded, judged), recorded)
         site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
-        workers = site.at_once
-    pace = Pace(workers >= _WORKERS_TO_HURRY, progress.expect)
+        is_hurried = site.at_once >= _CORES_TO_HURRY
+    pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
     if bug_id is not None:
