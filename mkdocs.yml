@@ -31,6 +31,7 @@ nav:
       - docs/farm.md
       - docs/nights.md
       - docs/morning.md
+      - docs/debugging.md
       - docs/builds.md
       - docs/github.md
       - docs/python.md

@@ -208,7 +208,7 @@ def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unst
             is_hit = is_old and (trial is result or len(trial.old) % one_in == 0)
             (trial.old if is_old else trial.new).append(HIT if is_hit else CLEAN)
     assert check.report().verdict == verdict
-    assert len(unsteered.new) <= min(7 * one_in, 90)
+    assert len(unsteered.new) <= min(7 * one_in, 99)
 
 
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:

@@ -61,10 +61,10 @@ def stepping(trace: Path, *arguments: str) -> subprocess.Popen[str]:
     return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
 
 
-def test_a_stepped_replay_keeps_its_controller_going_while_it_is_stopped(
+def test_a_stepped_replay_in_real_time_keeps_its_controller_going_while_it_is_stopped(
     trace: Path, tmp_path: Path
 ) -> None:
-    process = stepping(trace, "--logs", str(tmp_path))
+    process = stepping(trace, "--logs", str(tmp_path), "--real-time")
     assert process.stderr is not None
     next(line for line in process.stderr if line.startswith("Next is input 0"))
     time.sleep(2)  # many times the controller's election timeout

@@ -240,7 +240,8 @@ def _with_neighbours(
                 name, result.violation, of_result, has_other_seeds, kind, ending_s
             )
             replays.is_minimal = result.is_minimal
-            replays.unless_seen_in, replays.delays = unless_seen_in, 1 + len(plan.later_rounds)
+            replays.unless_seen_in = unless_seen_in
+            replays.delays += len(plan.later_rounds) * (kind == "one-of-many-delays")
             replays.lacks_steering = steering_seed_in(plan.seeds) != steering_seed
             yield VariedTrace(name, varied), replays
 

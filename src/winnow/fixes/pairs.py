@@ -160,6 +160,8 @@ class PairedReplays:
 
     def _was_a_chance(self, attempt: Attempt) -> bool:
         seen = attempt.violation
+        if attempt.outcome == "missed" and attempt.rounds < self.delays:
+            return False  # it has left some of them untried
         if attempt.outcome != "missed" or seen is None or not self.is_measured:
             return attempt.outcome != "inconclusive"
         return attempt.is_played_out or self._is_second_bug(seen)

@@ -3,7 +3,8 @@
 Winnow records messages, not packets, so the TCP around them is made up:
 
     switch      10.0.0.1 and up, in the topology's order; it dials port 6653
-    replica N   172.16.0.(N+1); its peers dial port 47000, and the target's other ports follow
+    replica N   172.16.0.(N+1); its peers dial port 47000, and the target's other ports follow.
+                BGP has port 179, and HTTP/2 port 80
     Winnow      172.31.0.1. Each input, state change and wait for quiet is a commented syslog packet
 
 A message stands where it was sent. One that was held or lost says so in a comment.
@@ -25,6 +26,7 @@ from winnow.trace.words import describe_violation
 
 OPENFLOW_PORT = 6653
 _BGP_PORT, _BFD_PORT = 179, 3784
+_HTTP_PORT = 80  # Wireshark looks for HTTP/2, and so for gRPC, only on the ports of HTTP
 PEER_PORT = 47000
 
 _FIRST_SWITCH = int(IPv4Address("10.0.0.1"))
@@ -93,6 +95,7 @@ class _Wire:
         self._ports = {name: PEER_PORT + at for at, name in enumerate(others, start=1)}
         self._ports |= {name: _BGP_PORT for name, it in channels.items() if it.framing == "bgp"}
         self._has_grpc = bool(trace.header.target.grpc)
+        self._ports |= {name: _HTTP_PORT for name, it in channels.items() if it.framing == "http2"}
         self._of_bfd = {name for name, it in channels.items() if it.framing == "bfd"}
         # By client, server, and the number of a connection between processes.
         self._open: dict[tuple[Node, Node, int], tuple[_End, _End]] = {}

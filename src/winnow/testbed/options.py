@@ -27,6 +27,8 @@ class Options(Struct, frozen=True):
     sought_crash: Violation | None = None
     # Whether nothing may trace the controller only to read its crashes, so that a debugger can.
     is_debugged: bool = False
+    # The machine and the name of one process that is left to a debugger, while the rest are traced.
+    untraced: tuple[int, str] | None = None
     # A folder in which each run leaves its logs, state and cores, under its id. See evidence.py.
     evidence: Path | None = None
     # In a replay on the recorded build, when that was recorded. Any newer code is not that build.

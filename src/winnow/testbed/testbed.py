@@ -57,6 +57,7 @@ class Testbed(Deployment):
         self.is_still = False
         self.commands: dict[str, CommandFate] = {}  # of inputs
         self.inputs = 0
+        self.before_each_iteration: Callable[[], None] | None = None  # waits for a debugger
         self.failed_commands: list[str] = []  # how each of the inputs' commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.spin_watch = SpinWatch(self.target.check.grace_s, self.recording.warn)
@@ -88,6 +89,8 @@ class Testbed(Deployment):
         """Runs one iteration of the loop: it moves the messages that are ready, and if there are
         none, it waits a moment for some, or skips that time.
         """
+        if self.before_each_iteration:
+            self.before_each_iteration()
         self._iterate(longest_s)
         if self.log_watch.has_seen_any:
             self._hear_out()
@@ -172,6 +175,8 @@ class Testbed(Deployment):
             return ready
         poller.acknowledge()
         self.is_still = self._skip(longest_s) if self.clock.is_keeping_time else self._is_idle()
+        if self.is_still and self.options.untraced:  # the timekeeper does not see that one
+            self.is_still = self._is_idle()
         return poller.wait(0)
 
     def _skip(self, longest_s: float) -> bool:

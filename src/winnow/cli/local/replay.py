@@ -23,10 +23,14 @@ from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import build_to_run, failed_build
 from winnow.replay.attempt import Attempt, verdict_on_replays
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import liberty_in_words, same_violation
 from winnow.trace.saving import CannotSaveError, check_output, save
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.words import counted, describe_doubt, describe_violation
 
@@ -42,6 +46,7 @@ _LEAST_LIMIT_S = 180.0
         "winnow replay minimal.trace --target fixed/target.toml --logs replays",
         "winnow replay minimal.trace --keep evidence",
         "winnow replay minimal.trace --step",
+        "winnow replay minimal.trace --debug 1:controller",
     )
 )
 @interrupted_by_sigterm()
@@ -76,13 +81,17 @@ def replay(
             "cores, packets, and the output of the target's `collect` command.",
         ),
     ] = None,
-    # This lets a person look at the network between inputs; that gain was not measured. It is off
-    # because a stop changes the timing, so that a miss proves nothing. Turn it on to debug a
-    # result. See journal/checking-a-fix.md.
+    # These let a person look at the run between inputs. They are off because they wait for that
+    # person, whose doings can make a miss prove nothing. Turn them on to debug a result. See
+    # journal/evidence-at-the-failure.md.
     step: Annotated[
         bool,
-        typer.Option("--step", help="Stop before each input, to read tables or attach a debugger."),
+        typer.Option("--step", help="Stop before each input, to read tables or open a shell."),
     ] = False,
+    debug: Annotated[
+        str | None,
+        typer.Option(metavar="MACHINE[:PROCESS]", help="Step, with this one left to a debugger."),
+    ] = None,
 ) -> None:
     """Replay a trace on a fresh controller, and see whether its violation comes back.
 
@@ -108,6 +117,8 @@ def replay(
         build = load_target(target_path) if target_path else failed_build(trace)
         build = judged_by(load_target(judge) if judge else None, build)
         targets = [build_to_run(trace, each) for each in under_each_judge(recorded, build)]
+    debugged = None if debug is None else _process_named(debug, targets[0], trace)
+    step |= debugged is not None
     install_aloud(targets[0])
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
@@ -129,7 +140,8 @@ def replay(
         folder_for_runs(keep) as runs,
     ):
         replayers = [Replayer(trace, it, Options(evidence=runs)) for it in targets if not step]
-        replayers = replayers or [SteppingReplayer(trace, targets[0], StepPrompt(), runs)]
+        stepping = partial(SteppingReplayer, real_time=real_time, debugged=debugged)
+        replayers = replayers or [stepping(trace, targets[0], StepPrompt(), runs)]
         paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = (_LEAST_LIMIT_S + 10 * trace.summary.seconds) * len(replayers)
@@ -185,6 +197,20 @@ def replay(
     text = f"Reproduced in {outcomes['reproduced']} of {counted(times, 'replay')}"
     text += f"; {outcomes['inconclusive']} inconclusive." if outcomes["inconclusive"] else "."
     finish(text, result, Status.of(verdict))
+
+
+def _process_named(place: str, target: Target, trace: Trace) -> ProcessId:
+    layout = Layout(target, trace.header.topology.switches)
+    named = {}
+    for machine in range(len(layout.groups)):
+        names = [each.name for each in layout.processes_on(machine)]
+        main = [name for name in names if name == layout.controller] or names[:1]
+        named |= {str(machine): ProcessId(machine, name) for name in main}
+        named |= {f"{machine}:{name}": ProcessId(machine, name) for name in names}
+    if place not in named:
+        known = ", ".join([each for each in named if ":" in each][:12])
+        raise BadInputError(f"--debug {place}: there is no such process (give one such as {known})")
+    return named[place]
 
 
 def _default_jobs() -> int:

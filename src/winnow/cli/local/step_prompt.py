@@ -6,6 +6,7 @@ import os
 import select
 import sys
 
+from winnow.cli.local.step_shell import Shell
 from winnow.cli.local.summary import verdict_lines
 from winnow.cli.output import note
 from winnow.fabric.view import Flow, NetworkView
@@ -22,8 +23,10 @@ _HELP = """\
   continue       go on to the end
   tables SWITCH  list a switch's flow entries
   path FROM TO   follow a frame from one host to another
-  replicas       the ids of all processes, for a debugger, and who is master
-  log REPLICA    the end of a replica's output
+  replicas       the ids of all processes, and who is master
+  log MACHINE    the end of a machine's output
+  shell MACHINE[:PROCESS] [COMMAND]
+                 run a command there, or open a shell
   quit"""
 
 
@@ -35,11 +38,17 @@ class StepPrompt:
     def __init__(self) -> None:
         self._stop: Stop | None = None
         self._typed = b""
+        self._shell: Shell | None = None
 
     def __call__(self, stop: Stop) -> Stride | None:
+        if self._shell:
+            if not self._shell.is_over():
+                return None
+            self._shell = None
+            _ask()
         if stop is not self._stop:
             if self._stop is None:
-                note(f"The controller keeps running while the replay is stopped.\n{_HELP}")
+                note(f"{_greeting(stop)}\n{_HELP}")
             self._stop = stop
             note("\n".join(_heading(stop)))
             _ask()
@@ -50,7 +59,15 @@ class StepPrompt:
             raise KeyboardInterrupt
         if line in _STRIDES:
             return _STRIDES[line]
-        note("\n".join(_answer(line.split(), stop.run.testbed)))
+        word, place, command = [*line.split(maxsplit=2), "", ""][:3]
+        if word != "shell" or not (member := _member_at(place, stop.run.testbed)):
+            note("\n".join(_answer(line.split(), stop.run.testbed)))
+        elif command or sys.stdin.isatty():
+            self._shell = Shell(member, command)
+            stop.run.testbed.resources.callback(self._shell.close)
+            return None
+        else:
+            note(f"A shell needs a terminal (give a command, as in `shell {place} ls`).")
         _ask()
         return None
 
@@ -61,6 +78,31 @@ class StepPrompt:
             return None
         line, _, self._typed = self._typed.partition(b"\n")
         return line.decode(errors="replace").strip()
+
+
+def _greeting(stop: Stop) -> str:
+    testbed = stop.run.testbed
+    if stop.do_clocks_wait:
+        return "All clocks stand still at a stop. For a debugger, begin again with --debug MACHINE."
+    if not testbed.options.untraced:
+        return "The controller keeps running while the replay is stopped."
+    machine, name = testbed.options.untraced
+    member = testbed.machines[machine].members[name]
+    pid = " or ".join(map(str, member.pids())) or "PID"
+    how = f"`gdb -p {pid}` or `dlv attach {pid}`"
+    how = f"`jdb -attach 127.0.0.1:{stop.java_port}`" if stop.java_port else how
+    return (
+        f"Attach to {member} with {how}, set breakpoints, and let it run. Then go on here.\n"
+        "The other processes' clocks wait whenever the debugger holds it."
+    )
+
+
+def _member_at(place: str, testbed: Testbed) -> Member | None:
+    number, _, name = place.partition(":")
+    machine = next((it for it in testbed.machines if str(it.number) == number), None)
+    if not (machine and machine.members):
+        return None
+    return machine.members.get(name) if name else machine.main
 
 
 def _ask() -> None:
@@ -96,7 +138,7 @@ def _answer(words: list[str], testbed: Testbed) -> list[str]:
             return [_process_line(testbed, each) for each in testbed.supervisor.members]
         case ["log", number] if number in map(str, range(len(testbed.machines))):
             return testbed.machines[int(number)].log_tail.splitlines()[-_LOG_LINES:]
-    return ["There is no such command, switch, host or replica.", _HELP]
+    return ["There is no such command, switch, host, machine or process.", _HELP]
 
 
 def _flow_line(flow: Flow) -> str:

@@ -28,6 +28,7 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.output import OutputLine, output_of
+from winnow.trace.scenarios.shapes import name_in
 from winnow.trace.targets.layout import Layout
 
 Kind = Literal["input", "settle", "openflow", "peer", "log", "state", "connection"]
@@ -38,6 +39,8 @@ _PERIODIC_LINES = 5
 _REACTION_US = 200_000
 # The first messages on a new connection look like polls, but they are its handshake.
 _HANDSHAKE_MESSAGES = 10
+_FEW_CALLS = 20
+_FRAME_HEAD_BYTES = 9  # of HTTP/2, with the number of the call
 _A_MOMENT_US = 10_000
 
 
@@ -110,6 +113,7 @@ class ToldRun:
         names = (each.name for each in trace.header.target.processes if self._controller)
         self._stores = tuple(f"{name}: " for name in names if name != self._controller)
         self._handshakes: Counter[frozenset[Node]] = Counter()  # messages to come, by connection
+        self._novelties = _novelties_in(trace)
         self._last_said: dict[object, str] = {}
         self._caught = {
             each.message: each.input_number for each in records[start:] if type(each) is Caught
@@ -233,6 +237,7 @@ class ToldRun:
             is_news = before not in (None, happening.text)
             is_binary = happening.text.endswith(" bytes)")
             happening.is_changed = happening.is_periodic and is_news and not is_binary
+            happening.is_periodic &= not (is_binary and position in self._novelties)
             if self._is_among_stores(happening):
                 happening.is_periodic, happening.is_changed = True, False
         return happening
@@ -273,6 +278,24 @@ class ToldRun:
             if type(records[at]) is Input:
                 return True
         return False
+
+
+def _novelties_in(trace: Trace) -> set[int]:
+    """The positions of the calls and answers that say what none of their kind has said before.
+
+    A controller may send all its routes every few seconds, and a new one among them is no heartbeat.
+    But a kind of which many are new, and most, only has a counter in it.
+    """
+    firsts: dict[object, dict[bytes, int]] = defaultdict(dict)
+    counts: Counter[object] = Counter()
+    for position, each in enumerate(trace.records):
+        if type(each) is Message and each.route and " " in each.label:
+            kind = each.source, each.dest, each.route.sender, name_in(each.label)
+            said = each.data[_FRAME_HEAD_BYTES:] if each.label.startswith("DATA ") else each.data
+            firsts[kind].setdefault(said, position)
+            counts[kind] += 1
+    rare = (it for kind, it in firsts.items() if len(it) <= max(_FEW_CALLS, counts[kind] / 2))
+    return {position for each in rare for position in each.values()}
 
 
 def _is_line_of(line: Happening, change: Happening) -> bool:

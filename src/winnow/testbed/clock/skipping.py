@@ -19,8 +19,8 @@ import tempfile
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
@@ -306,6 +306,15 @@ class SkippingClock:
             for pace in self._paces.values():
                 self._ask(_SET_SPEED, 0, pace, round(100 * speed), 0, 0)
             self._poller.set_speed(speed)
+
+    @contextmanager
+    def standing_still(self) -> Iterator[None]:
+        """Stops Winnow's clock, and those of all traced processes, which still answer messages."""
+        speeds = self.speeds
+        self.set_speeds(dict.fromkeys(self._paces, 0.0))
+        with self._poller.standing_still():
+            yield
+        self.set_speeds(speeds)
 
     def note_upgrade(self) -> None:
         """Call it before a process starts as another build, whose programs may lack this clock."""

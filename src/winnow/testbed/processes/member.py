@@ -190,6 +190,7 @@ class Member:
         is_own: bool = False,
         context: CommandContext | None = None,
         in_image: bool = False,
+        is_untraced: bool = False,
     ) -> Process:
         """Starts a command with this process's environment, and its values for variables such as
         {replica}, unless it is given another `context`.
@@ -223,7 +224,9 @@ class Member:
             self.id if is_own else self.id._replace(name=COMMANDS)
         )
         flushes = is_own and self.around.options.flushes_lines
-        kind = flushes, is_own, is_own and not self.around.options.is_debugged
+        is_untraced |= is_own and self.id == self.around.options.untraced
+        may_watch = is_own and not (is_untraced or self.around.options.is_debugged)
+        kind = flushes, is_own, may_watch, is_untraced
         return Process(words, env, context.folder, poller, clock, on_line, self.id, entrance, *kind)
 
     def _fill_volumes(self, root: Root) -> None:

@@ -53,6 +53,7 @@ class Process:
         flushes_lines: bool = False,
         is_targets: bool = False,
         may_watch: bool = False,
+        is_untraced: bool = False,
     ) -> None:
         """Starts the command, and calls `on_line` with each line of its output.
 
@@ -62,7 +63,7 @@ class Process:
         """
         env = with_line_buffers(env) if flushes_lines else env
         # The reaper is traced too, since no time may be skipped while it starts or ends a command.
-        tracing = clock.tracing
+        tracing = "" if is_untraced else clock.tracing
         watches = may_watch and not tracing and can_watch(TIMEKEEPER)
         env = {**env, reaper.TRACING_VARIABLE: f"{os.getpid()}:" if watches else tracing}
         env |= {WATCHED_VARIABLE: "1"} if watches else {}

@@ -215,6 +215,12 @@ def _threads_of(pid: int) -> list[int]:
         return []
 
 
+def is_stopped_by_its_tracer(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"t")
+    return False
+
+
 def are_stopped(pids: list[int]) -> bool:
     """Whether every thread of these processes has been stopped by a signal, or has ended."""
     for pid in pids:

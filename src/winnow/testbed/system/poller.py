@@ -13,8 +13,8 @@ import select
 import socket
 import struct
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple, Protocol
 
 from winnow.testbed.system.core_waits import CoreWaits
@@ -58,7 +58,7 @@ class Poller:
     def __init__(self) -> None:
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
-        self._started_s = time.monotonic()
+        self._started_s, self._stopped_s = time.monotonic(), 0.0
         self.now_s = 0.0  # the controller's time since the run began, as of the latest `tick`
         self.skipped_s = 0.0  # how much of that time was skipped, and took no real time
         self.speed = 1.0
@@ -87,7 +87,15 @@ class Poller:
     @property
     def real_s(self) -> float:
         """The real seconds since the run began, which leave out any skipped time."""
-        return time.monotonic() - self._started_s
+        return (self._stopped_s or time.monotonic()) - self._started_s
+
+    @contextmanager
+    def standing_still(self) -> Iterator[None]:
+        """The time in this block is no part of the run, as when a developer looks around."""
+        self._stopped_s = time.monotonic()
+        yield
+        self._started_s += time.monotonic() - self._stopped_s
+        self._stopped_s = 0.0
 
     def fileno(self) -> int:
         return self._epoll.fileno()

@@ -87,9 +87,15 @@ bool is_skipping_clock(clockid_t clock)
     return !counts_cpu_time(clock) && real_ns(clock) >= 0;
 }
 
+/* A clock that stands still has deadlines all the same, so that its waits keep their lengths. */
+static double speed_at(int64_t percent)
+{
+    return percent ? percent / 100.0 : 1e-4;
+}
+
 static double speed_of(int pace)
 {
-    return 1 + shared->paces[pace].gain_percent / 100.0;
+    return speed_at(100 + shared->paces[pace].gain_percent);
 }
 
 /* What a process with this pace reads on one of its clocks just now. */
@@ -123,7 +129,7 @@ int64_t own_length_ns(int pace, int64_t shared_ns)
 void set_speed(int pace, int percent)
 {
     volatile struct pace *changed = &shared->paces[pace];
-    double factor = speed_of(pace) * 100 / percent;
+    double factor = speed_of(pace) / speed_at(percent);
     for (clockid_t clock = 0; !pace && !changed->version && clock < CLOCK_COUNT; clock++) {
         int64_t monotonic_ns = real_ns(CLOCK_MONOTONIC); /* first, so that no clock steps back */
         clockid_t fine = clock == CLOCK_REALTIME_COARSE ? CLOCK_REALTIME : clock;

@@ -334,7 +334,9 @@ void finish_socket_wait(struct thread *thread);
 /* A length of time multiplied by the factor. One of several years is as good as endless. */
 static inline int64_t scaled(int64_t length_ns, double factor)
 {
-    return length_ns > NEVER / 64 || factor == 1 ? length_ns : length_ns * factor;
+    if (length_ns > NEVER / 64 || factor == 1)
+        return length_ns;
+    return length_ns * factor < NEVER / 4 ? length_ns * factor : NEVER / 4;
 }
 
 static inline int64_t deadline_in(int pace, int64_t own_ns)

@@ -1,0 +1,164 @@
+"""Where a `grace` or a start is dear, a check saves on them, and lets no false fix through."""
+
+import random
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.fixes.scripted import DOWN, UP, build, record
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import Pace, check_build
+from winnow.fixes.neighbourhood import after_a_round, in_shared_starts, with_many_delays
+from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.fixes.reports import FixReport
+from winnow.replay.attempt import Attempt
+from winnow.replay.driver import Replayer
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
+from winnow.testbed.settling import glance
+from winnow.trace.events import Trace
+from winnow.trace.file import encode_trace, read_trace
+from winnow.trace.targets.target_file import load_target
+
+RACE = "if len(changed_at) % 2 == 0 and {} <= changed_at[-1] - changed_at[-2] <= {}:\n    crash()"
+GIVES_UP = "await asyncio.sleep({})\nask_for_role(switch, SLAVE)\n"
+TAKES_OVER_AGAIN = "await asyncio.sleep(20)\nask_for_role(switch, MASTER)"
+
+
+@pytest.fixture(scope="module")
+def flap(tmp_path_factory: pytest.TempPathFactory) -> Trace:
+    old = build(tmp_path_factory.mktemp("flap") / "old", RACE.format(0, 5), grace=60)
+    return read_trace(record(old, DOWN, UP))
+
+
+def playing(trace: Trace, plan: ReplayPlan) -> Trace:
+    return replace(trace, attachments={PLAN: msgpack.encode(plan)})
+
+
+@pytest.mark.parametrize(
+    ("react", "at_a_glance", "in_full"),
+    [
+        (GIVES_UP.format(0), "reproduced", "reproduced"),
+        (GIVES_UP.format(0) + TAKES_OVER_AGAIN, "reproduced", "missed"),
+        (GIVES_UP.format(40), "missed", "reproduced"),
+    ],
+    ids=["lasting", "mended", "late"],
+)
+def test_a_glance_sees_only_the_first_seconds_and_says_so(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, react: str, at_a_glance: str, in_full: str
+) -> None:
+    monkeypatch.setattr(glance, "_LEAST_REAL_S", 0.0)
+    trace = read_trace(record(build(tmp_path / "old", GIVES_UP.format(0), grace=60), DOWN))
+    task = f"async def later():\n    {react.replace(chr(10), chr(10) + '    ')}\n"
+    new = build(tmp_path / "new", f"{task}heard.add(asyncio.create_task(later()))", grace=60)
+    replayer = Replayer(trace, load_target(new))
+    short, whole = replayer.glancing().attempt(), replayer.attempt()
+    assert (short.outcome, short.is_a_glance) == (at_a_glance, True)
+    assert (whole.outcome, whole.is_a_glance) == (in_full, False)
+
+
+def test_each_round_of_a_shared_start_has_its_own_delay(flap: Trace, tmp_path: Path) -> None:
+    delayed = with_many_delays(Replayer(flap).whole_plan(), [1, 2, 20, 3], None)
+    (shared,) = in_shared_starts(delayed, 1).values()
+    new = load_target(build(tmp_path / "new", RACE.format(15, 25), grace=60))
+    attempt = Replayer(playing(flap, shared.plan), new).attempt()
+    assert (attempt.outcome, attempt.rounds) == ("reproduced", 3)
+
+
+def test_the_old_build_shows_whether_its_bug_needs_a_fresh_start(
+    flap: Trace, tmp_path: Path
+) -> None:
+    (second,) = after_a_round(Replayer(flap).whole_plan()).values()
+    trace = playing(flap, second.plan)
+    for changes, outcome in (4, "reproduced"), (99, "missed"):
+        new = build(tmp_path / str(changes), f"if len(changed_at) == {changes}: crash()", grace=60)
+        attempt = Replayer(trace, load_target(new)).attempt()
+        assert (attempt.outcome, attempt.rounds) == (outcome, 2)
+
+
+# Takes the delay before the last input and the number of the round. It gives from when to when the
+# violation stands, if it comes.
+Harm = Callable[[float, int], tuple[float, float] | None]
+
+
+def never(_delay_s: float, _round: int) -> None:
+    return None
+
+
+def always(_delay_s: float, _round: int) -> tuple[float, float]:
+    return 0, 99
+
+
+@dataclass
+class Dear:
+    """Builds whose replays glance whenever they may. It counts starts and whole watches."""
+
+    old: Harm
+    new: Harm
+    rate: float = 1.0
+    at_once: int = 4
+    starts: int = 0
+    watches: int = 0
+    chance: random.Random = field(default_factory=lambda: random.Random(1))
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        return [*map(self._attempt, orders)]
+
+    def _attempt(self, order: ReplayOrder) -> Attempt:
+        self.starts, self.watches = self.starts + 1, self.watches + (not order.may_glance)
+        plan, watch_s = stored_plan(order.trace.cover), 3 if order.may_glance else 60
+        rounds = (plan.cues, *plan.later_rounds) if plan else ((),)
+        made = Attempt("missed", "", skipped_s=60, is_a_glance=order.may_glance)
+        for number, cues in enumerate(rounds, 1):
+            inputs = [each.line for each in cues if each.number is not None]
+            build = self.old if order.is_control else self.new
+            harm = len(inputs) != 1 and build(inputs[-1].wait_s if inputs else 0, number)
+            if harm and harm[0] < watch_s < harm[1] and self.chance.random() < self.rate:
+                return replace(
+                    made, outcome="reproduced", violation=order.trace.cover.summary.violation
+                )
+        return replace(made, rounds=len(rounds))
+
+    def check(self, flap: Trace, is_hurried: bool = True) -> FixReport:
+        slow = replace(flap, summary=replace(flap.summary, startup_s=3.0))
+        trace = FailingTrace("trace", encode_trace(slow))
+        return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried))
+
+
+@pytest.mark.parametrize("is_hurried", [False, True])
+def test_a_true_fix_takes_few_starts_and_fewer_whole_watches(flap: Trace, is_hurried: bool) -> None:
+    site = Dear(always, never)
+    found = site.check(flap, is_hurried)
+    assert (found.verdict, "the 57 delays" in found.reason) == ("fixed", True)
+    assert (site.starts < 60, site.watches < 25) == (True, True)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "verdict"),
+    [
+        (always, lambda *_: (0, 20), "fixed"),
+        (lambda *_: (30, 99), never, "fixed"),
+        (always, lambda *_: (30, 99), "still-there"),
+        (always, lambda delay_s, _: (0, 99) if 0.2 < delay_s < 0.23 else None, "still-there"),
+        (always, lambda delay_s, _: (30, 99) if 0.05 < delay_s < 0.2 else None, "still-there"),
+        (
+            lambda _, round: (0, 99) if round == 1 else None,
+            lambda delay_s, round: (0, 99) if round == 1 and 0.2 < delay_s < 0.23 else None,
+            "still-there",
+        ),
+    ],
+    ids=["mends in time", "was late", "is late", "moved", "moved and late", "needs a fresh start"],
+)
+def test_the_verdict_is_that_of_whole_watches_and_fresh_starts(
+    flap: Trace, old: Harm, new: Harm, verdict: str
+) -> None:
+    assert Dear(old, new).check(flap).verdict == verdict
+
+
+@pytest.mark.parametrize("harm", [(0, 99), (30, 99)])
+def test_an_unchanged_flaky_bug_passes_no_more_often(flap: Trace, harm: tuple[int, int]) -> None:
+    site = Dear(lambda *_: harm, lambda *_: harm, rate=0.3)
+    assert sum(site.check(flap).verdict == "fixed" for _ in range(100)) == 0
