@@ -257,9 +257,14 @@ def _with_neighbours(
     delayed = {words: it for words, it in near.items() if it.kind == "one-of-many-delays"}
     is_dear = may_share_starts and trace.summary.startup_s >= _DEAR_START_S
     second_round = [*copies(after_a_round(own_plan))] if is_dear and delayed else []
-    yield from copies({words: it for words, it in near.items() if words not in delayed})
-    yield from second_round
-    yield from many_delays(delayed)
+    # The longest replays go first, so that no core waits for them at the end.
+    endings = {words: it for words, it in near.items() if it.ending_s and second_round}
+    others = copies({words: it for words, it in near.items() if words not in delayed | endings})
+    yield from copies(endings)
+    if second_round:
+        yield from chain(second_round, many_delays(delayed), others)
+    else:
+        yield from chain(others, many_delays(delayed))
     for each in traces:
         replays = PairedReplays(
             each.name,

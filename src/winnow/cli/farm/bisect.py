@@ -74,7 +74,7 @@ def bisect(
     inconclusive or does not build is passed over. It exits with 4 if the newest does not show the
     bug, if the commit that was called good does, or if more than one may have brought it in.
     """
-    from winnow.fixes.clearing import check_build, seems_free_of
+    from winnow.fixes.clearing import Pace, check_build, seems_free_of
     from winnow.fixes.commits import Repository
     from winnow.fixes.comparable import comparable_build
     from winnow.fixes.judging import judged_by
@@ -89,10 +89,11 @@ def bisect(
     traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0, to_run_here=True)
     recorded = traces.found[0].cover.header.target
     site = fixes.replays_here(jobs, deadline_s)
+    pace = Pace(is_hurried=site.at_once >= fixes.CORES_TO_HURRY)
 
     def check(build: Target) -> FixReport:
         left_s = deadline_s - time.monotonic()
-        return check_build(traces, judged_by(named, build), site, assurance, budget_s=left_s)
+        return check_build(traces, judged_by(named, build), site, assurance, pace, left_s)
 
     def seems_good(build: Target) -> bool:
         return seems_free_of(traces.found[0], judged_by(named, build), site)

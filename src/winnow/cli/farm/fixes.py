@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
-_CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
+CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
 _TELL_EVERY_S = 3.0
 
 BugArgument = Annotated[
@@ -130,7 +130,7 @@ def fixed(
     else:
         install_by(deadline_s, comparable_build(recorded, judged), recorded)
         site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
-        is_hurried = site.at_once >= _CORES_TO_HURRY
+        is_hurried = site.at_once >= CORES_TO_HURRY
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
