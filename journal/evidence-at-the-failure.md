@@ -22,8 +22,28 @@ One replay can take several runs, as when skipped time has misled it, or a crash
 
 gdb shows the faulty line through a signal's handler, the data on the heap, and the other thread's stack, on either clock (`test_gdb_finds_the_faulty_line_and_its_data_in_the_core`).
 
+## Stepping and debuggers
+
+`--step` ran untraced and in real time, so that a debugger could attach. Timers ran on at each stop, elections were left to chance, and it missed failures that a plain replay hit. It now is a plain replay whose clocks are set to a speed of 0 at a stop. The processes still answer, so `etcdctl` or `vtysh` works in its shell.
+
+But a process has only one tracer.
+
+| How a debugger gets in | Verdict |
+|---|---|
+| The timekeeper lets go of the process | Not built. Its filter stays, and every timed wait would fail with no tracer to serve it |
+| Nothing is traced, and the others get SIGSTOP | Not built. Their clocks go on, so all leases have run out when they wake |
+| **One process is untraced from its start (`--debug`), and the others' clocks stop while a debugger holds it** | It must be named beforehand, and its own clock goes on. If it draws another part than in the trace, the run starts again |
+
+gdb and Delve show as a tracing stop in /proc. A JVM at a breakpoint only looks asleep. Winnow has to pass JDWP on into the process's network anyway, so it counts the suspensions there.
+
+## What a page hid, and what Wireshark did
+
+A binary call of a periodic kind was never shown, since counters make each differ from the last. A call is now shown the first time that it says something, unless over 20 of its kind, and most, are new. Wireshark looks for HTTP/2 only on HTTP's ports, so a capture gives it port 80.
+
+All 19 results of Kestrel's and Heron's triggers had a passing run to compare with. One of Osprey that `--max-seconds` had cut short had none.
+
 ## Still open
 
 - Other threads have only their stack pointer and counter, and no thread has its floating-point registers.
 - The program is kept, but not the libraries that came with its build, and a core that is cut to 1 GiB does not say so.
-- A bug's page does not offer this yet, and `--step` has no shell.
+- A bug's page gives only the command that keeps the evidence. A download needs a new kind of blob, with its retention and its audit.

@@ -82,7 +82,7 @@ Two of the steered results need no seed. The other two name it, and say that the
 | The waits count as an outage | A target with `hitless` is not steered |
 
 **We missed one danger: a false "fixed".** An independent check planted a bug that comes at 8% of starts, which got a steered result of 5 in 5. The same bug with one more harmless draw passed those replays,
-since they are all one sample, and in 1 of 7 checks it passed the 26 with fresh seeds too. Now the old build must fail seven times without the seed, or the check is inconclusive. So a true fix of so rare a bug cannot be confirmed, as before.
+since they are all one sample, and in 1 of 7 checks it passed the 26 with fresh seeds too. Now the old build must fail seven times without the seed, or the check is inconclusive. It gets [enough replays](a-check-of-a-dear-controller.md#a-steered-bug-that-is-rare) for a rate of one in thirty.
 
 ## Winnow's share of the CPU
 

@@ -74,7 +74,7 @@ class Poller:
         self._waited_at_s = self._kept_up_at_s = self._ticked_at_s = 0.0
 
     def tick(self) -> float:
-        real_s = time.monotonic() - self._started_s
+        real_s = (self._stopped_s or time.monotonic()) - self._started_s
         lost_s = self._lost_s + (real_s - self._paced_at_s) * (1 - self.speed)
         self.now_s, self._ticked_at_s = real_s + self.skipped_s - lost_s, real_s
         return self.now_s

@@ -1,0 +1,38 @@
+# The check of a fix, for a controller that is dear to run
+
+**The problem.** A true fix of Osprey, which runs on etcd, had made 19 of 145 replays after four minutes with a `grace` of 60 s. The aim is "fixed" in three minutes on four cores, which is 720 s of CPU.
+
+## Where the time went
+
+| | CPU seconds |
+|---|---|
+| A start: three Pythons' imports, and etcd's election | 4 to 5 |
+| To skip through 60 s, with 200 heartbeats a second | 8 to 10 |
+| To wait through them in real time | 9, in 65 s |
+| One clean replay of a result that repeats 18 rounds, since each round watched all of `grace` | 185, in 250 s |
+
+So 145 replays cost 2,000 s, and their starts alone nearly all that the aim allows. A faster loop cannot mend that: Winnow's Python is under a quarter of it.
+
+## What was built
+
+| Change | Gain by itself | Why it costs little truth |
+|---|---|---|
+| Only a replay's last round watches all of `grace` | 10 s a round | The certificate's rounds never did |
+| Most replays of both builds only *glance* at 3 s, of a sound network or of the sought violation | 14 s becomes 6 | The two of a pair stay alike, so the bound of 1 in 128 holds. Anything amiss in a glance of the new build, or too few hits in the old one's, has the trace replayed in full. Each trace is watched in full once, and the result seven times more |
+| Up to 20 delays share a start | 57 delays cost 165 s, and not 330 with glances alone | The old build must first show that its bug comes after an undone round. If not, each delay gets a fresh start |
+| A replay in real time lends its core while one is idle | the seven take 70 s beside the others, and not 130 s of all cores | A starved replay never counted |
+| Four cores hurry the check, as 14 workers did | no core waits for the first replay | The rules are the same |
+
+A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is over 6 s. Starts are shared only if one takes 2 s, and never on a farm. So a controller that is cheap to run is checked as before.
+
+**What is given up,** on a dear controller alone: a bug that has moved to a narrow window of delays, and has *also* put its harm off by over 3 s or come to need a fresh start. The verdict says so.
+
+## What failed
+
+- **Lending the cores of all long watches,** since even a skipping one leaves a third of its core idle. The check took 258 s against 262. Replays took twice as long, the old build then missed in 5 of its stretched replays where it had missed in none, and those misses cost further replays.
+- **Pinning each replay to a core** saved a quarter of its CPU (135 s against 185). It was not kept, because it takes the true parallelism from a controller's threads, which a data race needs.
+- **A wrong guess:** that the old build's hits could be cut short alone. A violation that is often mended between 3 and 60 s would then count as a hit there and as clean on the new build, and an unchanged build would pass.
+
+## A steered bug that is rare
+
+Without its seed the old build must fail seven times, and that was given up at a rate of one in six. It is now given up at one in thirty. The bound holds at any rate, so this costs only replays: 84 pairs at one in twelve.
