@@ -1,6 +1,7 @@
 """`winnow fixed`, which checks a fix, and the code that `regress` and `bisect` share with it."""
 
 import math
+import os
 import signal
 import time
 from collections.abc import Iterator
@@ -31,7 +32,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
-CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
+_CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
 _TELL_EVERY_S = 3.0
 
 BugArgument = Annotated[
@@ -130,7 +131,7 @@ def fixed(
     else:
         install_by(deadline_s, comparable_build(recorded, judged), recorded)
         site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
-        is_hurried = site.at_once >= CORES_TO_HURRY
+        is_hurried = has_cores_to_hurry(site)
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
@@ -157,6 +158,10 @@ class _Progress:
         if now_s >= self._told_s + _TELL_EVERY_S and self._total > 1:
             self._told_s, total = now_s, max(self._total, self._ended)
             note(f"{now_s - self._began_s:4.0f} s: {self._ended} of at least {total} replays")
+
+
+def has_cores_to_hurry(site: "ReplaySite") -> bool:
+    return min(site.at_once, len(os.sched_getaffinity(0))) >= _CORES_TO_HURRY
 
 
 def deadline_after(max_seconds: float | None) -> float:
