@@ -283,7 +283,7 @@ class ToldRun:
 def _novelties_in(trace: Trace) -> set[int]:
     """The positions of the calls and answers that say what none of their kind has said before.
 
-    A controller may send all its routes every few seconds, and a new one among them is no heartbeat.
+    A controller may send its routes every few seconds, and a new one among them is no heartbeat.
     But a kind of which many are new, and most, only has a counter in it.
     """
     firsts: dict[object, dict[bytes, int]] = defaultdict(dict)
