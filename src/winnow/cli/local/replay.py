@@ -201,7 +201,7 @@ def replay(
 
 def _process_named(place: str, target: Target, trace: Trace) -> ProcessId:
     layout = Layout(target, trace.header.topology.switches)
-    named = {}
+    named: dict[str, ProcessId] = {}
     for machine in range(len(layout.groups)):
         names = [each.name for each in layout.processes_on(machine)]
         main = [name for name in names if name == layout.controller] or names[:1]
