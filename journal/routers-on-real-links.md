@@ -50,7 +50,17 @@ A veth delivers within the sender's system call, so a probe needs no wait. Older
 
 An independent check found correct routers blamed that limited ICMP to 100 packets a second, since the probes used that up. To retry each loss after a rest would cost a second for every transient one, and upset the timing of the run. So it is done once, before a build is blamed. At first such a run had no verdict, though 984b4db8 had passed it.
 Now the run goes on, and from then on a probe that is lost in spite of a live route is sent again after rests of up to 1.1 s in all. Our first version gave a router no more rests once one had been in vain, and a true fault behind a limit then had no verdict. Its later losses now get twice the longest rest that has been needed.
-Two routers with six kinds of traffic pass in 3 s at 20 packets a second, and in 27 s at one. Packets that must be blocked got no rests at first, and an independent check found that a leak then passed at 1, 20 and 100 packets a second, where dc5f8e4b had given no verdict. They now get the same rests. The leak is then seen at all three rates, though at the lower two its run is unconfirmed, since the rests count as lag. A limit that is stricter for them than for the other traffic can still hide a leak.
+Two routers with six kinds of traffic pass in 3 s at 20 packets a second, and in 27 s at one. Packets that must be blocked got no rests at first, and an independent check found that a leak then passed at 1, 20 and 100 packets a second, where dc5f8e4b had given no verdict. They now get the same rests. The leak is then seen at all three rates, though at the lower two its run is unconfirmed, since the rests count as lag.
+
+Two wrong answers were left, since a limit was known only once it had dropped wanted traffic and a rest of 1.1 s had cured that. One on forbidden traffic alone let the first probe through and dropped the next, which looked like a repair. One below a packet a second looked like a black hole.
+
+| Option | Why not, or why |
+|---|---|
+| Rest after every loss | A correct filter drops forbidden probes at each check, so each would cost a second, and no rest is long enough for one packet an hour |
+| Distrust an answer that changes with no news from the kernel | A daemon that mends a filter gives no news either |
+| **Read the router's rules when it drops a probe that it could have forwarded** | It gives the period. Up to 1.1 s is waited out, and beyond that the loss proves nothing. A router with no limit pays one netlink request for each state of the network |
+
+nftables and the old iptables are read. Rules that only log, and the chains of the router's own traffic, are left out, or most hardened routers would get no verdict. This machine's kernel has no `police` action, so `tc` could not be tried and is not read.
 
 On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of CPU, and the one after a link failure 5,608 in 1.2 s. That is one run on a loaded machine. Before the repeated probing was paced, a fuzzing run there took 344 s where the model's took 98 s; that was not measured again.
 

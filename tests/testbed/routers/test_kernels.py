@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from winnow import api
+from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.errors import BadInputError
@@ -309,6 +310,41 @@ traffic = ["udp:9", "icmp"]
 reach = [{ traffic = "tcp:23", expect = "block" }, { expect = "reach" }]"""
     summary = run(tmp_path, TARGET % (script, check), {"do": "settle"})
     assert (summary.violation and summary.violation.invariant, summary.unjudged) == (invariant, "")
+
+
+ONE_A_MINUTE = "-m limit --limit 1/minute --limit-burst 1"
+NO_TELNET = """invariants = ["blackhole", "isolation"]
+reach = [{ traffic = "tcp:23", expect = "block" }, { expect = "reach" }]"""
+
+
+@pytest.mark.skipif(not shutil.which("iptables-legacy"), reason="iptables is not installed")
+@pytest.mark.parametrize("program", ["iptables", "iptables-legacy"])
+@pytest.mark.parametrize(
+    ("rule", "verdict"),
+    [
+        ("-m limit --limit 50/second --limit-burst 1 -j ACCEPT", "isolation"),
+        (f"{ONE_A_MINUTE} -j ACCEPT", "would hide a leak"),
+        ("-m hashlimit --hashlimit 1/hour --hashlimit-name it -j ACCEPT", "would hide a leak"),
+        (f"{ONE_A_MINUTE} -j LOG", ""),
+    ],
+)
+def test_a_rate_limit_on_forbidden_traffic_alone_hides_no_leak(
+    tmp_path: Path, program: str, rule: str, verdict: str
+) -> None:
+    rules = (f"{program} -A FORWARD -p tcp --dport 23 {it}" for it in (rule, "-j DROP"))
+    script = "; ".join(("set -e; export XTABLES_LOCKFILE=$TMPDIR/lock", ROUTE, *rules, "echo set"))
+    text = (TARGET % (script, NO_TELNET)).replace("[check]", 'ready.log = "^set"\n[check]')
+    summary = run(tmp_path, text, {"do": "settle"})
+    found = summary.violation.invariant if summary.violation else summary.unjudged
+    assert verdict in found if verdict else summary.outcome.ending == "clean"
+
+
+@pytest.mark.skipif(not shutil.which("iptables"), reason="iptables is not installed")
+def test_a_rate_limit_that_is_too_slow_to_wait_for_is_not_blamed(tmp_path: Path) -> None:
+    rules = f"iptables -A FORWARD {ONE_A_MINUTE} -j ACCEPT; iptables -A FORWARD -j DROP; echo set"
+    text = TARGET % (f"set -e; {ROUTE}; {rules}", REACH)
+    with pytest.raises(ControllerError, match=r"only because router . limits the rate"):
+        run(tmp_path, text.replace("[check]", 'ready.log = "^set"\n[check]'), {"do": "settle"})
 
 
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:

@@ -23,6 +23,7 @@ from winnow.protocols.packets import Packet
 from winnow.testbed.routers import kernel_tables
 from winnow.testbed.routers.kernel_tables import Interface, TableRoute
 from winnow.testbed.routers.plan import MANAGEMENT, RouterPlan, mac_of
+from winnow.testbed.routers.rate_limits import longest_period_s
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system import netlink
 from winnow.testbed.system.namespaces import Namespaces
@@ -30,6 +31,7 @@ from winnow.testbed.system.stacks import PrivateStack
 from winnow.trace.targets.layout import Layout
 
 _FIRST_INDEX = 1000  # some kernels put tunnels at the first indexes
+_NO_TUNNELS = {"", "veth", "bridge", "dummy", "vlan", "macvlan", "vrf"}
 _SETTINGS = {
     "ipv6/conf/all/forwarding": "1",
     # The check for a duplicate address would take a second of real time.
@@ -228,6 +230,15 @@ class RouterKernel:
             yield bool(strict)
         finally:
             self._namespaces.change_settings(number, strict)
+
+    def rate_limits_period_s(self) -> float:
+        has_tunnels = not {it.kind for it in self._interfaces.values()} <= _NO_TUNNELS
+        return longest_period_s(self.inside, has_tunnels)
+
+    def may_forward(self, address: bytes) -> bool:
+        """Whether a bridge, or a route of any table, may have taken a packet that is lost."""
+        has_a_bridge = any(each.kind == "bridge" for each in self._interfaces.values())
+        return has_a_bridge or any(it.hops and it.covers(address) for it in self._routes)
 
     def routes(self) -> list[KernelRoute]:
         """Those for IPv4 in the main table."""

@@ -18,7 +18,7 @@ MAIN_TABLE = 254
 
 _GET_LINK, _GET_ADDRESS, _GET_ROUTE, _GET_NEXT_HOP, _GET_NEIGHBOUR_TABLE = 18, 22, 26, 106, 66
 _NEW_NEIGHBOUR, _DELETE_NEIGHBOUR, _GET_NEIGHBOUR = 28, 29, 30
-_MESSAGE_HEADER_BYTES = 16
+_MESSAGE_HEADER_BYTES, _KIND_OF_ATTRIBUTE = 16, 0x3FFF
 _LINK = struct.Struct("=4xiI4x")  # its index and its flags
 _MAC, _MASTER, _LINK_INFO, _KIND, _UP = 1, 10, 18, 1, 0x1
 _ADDRESS, _PEER_ADDRESS, _LOCAL_ADDRESS = struct.Struct("=4xi"), 1, 2
@@ -61,15 +61,15 @@ class TableRoute(NamedTuple):
         return is_alike and not differences >> 8 * len(address) - self.prefix_bits
 
 
-def _parts(data: bytes) -> Iterator[bytes]:
+def parts_of(data: bytes) -> Iterator[bytes]:
     """Cuts a list of attributes or of next hops, each of which begins with its length."""
     while data and (length := struct.unpack_from("=H", data)[0]):
         yield data[:length]
         data = data[length + -length % 4 :]
 
 
-def _attributes_in(data: bytes) -> dict[int, bytes]:
-    return {struct.unpack_from("=2xH", it)[0]: it[4:] for it in _parts(data)}
+def attributes_in(data: bytes) -> dict[int, bytes]:
+    return {struct.unpack_from("=2xH", it)[0] & _KIND_OF_ATTRIBUTE: it[4:] for it in parts_of(data)}
 
 
 def _number(details: dict[int, bytes], kind: int) -> int:
@@ -108,8 +108,8 @@ def interfaces(kernel: socket.socket) -> dict[int, Interface]:
     found = {}
     for link in ask(kernel, _GET_LINK, DUMP, bytes(_LINK.size)):
         index, flags = _LINK.unpack_from(link)
-        details = _attributes_in(link[_LINK.size :])
-        kind = _attributes_in(details.get(_LINK_INFO, b"")).get(_KIND, b"")[:-1].decode()
+        details = attributes_in(link[_LINK.size :])
+        kind = attributes_in(details.get(_LINK_INFO, b"")).get(_KIND, b"")[:-1].decode()
         mac, master = details.get(_MAC, b""), _number(details, _MASTER)
         found[index] = Interface(bool(flags & _UP), mac, kind, master)
     return found
@@ -119,7 +119,7 @@ def addresses(kernel: socket.socket) -> set[tuple[int, bytes]]:
     """Each comes after the index of its interface."""
     found = set()
     for address in _of_both_families(kernel, _GET_ADDRESS, _ADDRESS.size):
-        details = _attributes_in(address[_ADDRESS.size :])
+        details = attributes_in(address[_ADDRESS.size :])
         own = details.get(_LOCAL_ADDRESS) or details.get(_PEER_ADDRESS, b"")
         found.add((_ADDRESS.unpack_from(address)[0], own))
     return found
@@ -130,7 +130,7 @@ def live_routes(kernel: socket.socket) -> list[TableRoute]:
     objects, routes = _next_hop_objects(kernel), []
     for route in _of_both_families(kernel, _GET_ROUTE, _ROUTE.size):
         family, prefix_bits, table, kind, flags = _ROUTE.unpack_from(route)
-        details = _attributes_in(route[_ROUTE.size :])
+        details = attributes_in(route[_ROUTE.size :])
         hops = _live_hops(details, flags, objects) if kind == _UNICAST else []
         if hops or kind != _UNICAST:
             prefix = details.get(_DESTINATION, bytes(_ADDRESS_BYTES[family]))
@@ -143,7 +143,7 @@ def _live_hops(
     details: dict[int, bytes], flags: int, objects: dict[int, list[NextHop]]
 ) -> list[NextHop]:
     if _NEXT_HOPS in details:
-        hops = map(_NEXT_HOP.unpack_from, _parts(details[_NEXT_HOPS]))
+        hops = map(_NEXT_HOP.unpack_from, parts_of(details[_NEXT_HOPS]))
         return [
             NextHop(index, weight + 1) for its_flags, weight, index in hops if not its_flags & _DEAD
         ]
@@ -159,7 +159,7 @@ def _next_hop_objects(kernel: socket.socket) -> dict[int, list[NextHop]]:
         if error.errno == errno.EOPNOTSUPP:
             return {}  # they came with Linux 5.3
         raise
-    objects = {_number(it, _OBJECTS_ID): it for it in (_attributes_in(at[8:]) for at in answers)}
+    objects = {_number(it, _OBJECTS_ID): it for it in (attributes_in(at[8:]) for at in answers)}
 
     def hops_of(number: int) -> list[NextHop]:
         group = struct.iter_unpack("=IB3x", objects[number].get(_OBJECTS_GROUP, b""))
@@ -176,7 +176,7 @@ def forget_neighbours(kernel: socket.socket, index: int) -> None:
     for entry in ask(kernel, _GET_NEIGHBOUR, DUMP, bytes(_NEIGHBOUR.size)):
         family, its_index, state, _ = _NEIGHBOUR.unpack_from(entry)
         if its_index == index and family in _ADDRESS_BYTES and not state & _IS_FIXED:
-            address = _attributes_in(entry[_NEIGHBOUR.size :])[_DESTINATION]
+            address = attributes_in(entry[_NEIGHBOUR.size :])[_DESTINATION]
             body = _NEIGHBOUR.pack(family, index, 0, 0) + attribute(_DESTINATION, address)
             with suppress(FileNotFoundError):
                 ask(kernel, _DELETE_NEIGHBOUR, ACKNOWLEDGE, body)
@@ -199,6 +199,6 @@ def make_room_for_neighbour(kernel: socket.socket, index: int, host: str) -> Non
 
 def neighbour_overflows(kernel: socket.socket) -> int:
     """How often the machine has dropped a packet for lack of room for a neighbour."""
-    tables = (_attributes_in(it[4:]) for it in ask(kernel, _GET_NEIGHBOUR_TABLE, DUMP, bytes(4)))
+    tables = (attributes_in(it[4:]) for it in ask(kernel, _GET_NEIGHBOUR_TABLE, DUMP, bytes(4)))
     counts = (table.get(_TABLES_COUNTS, b"") for table in tables)
     return sum(_OVERFLOWS.unpack_from(it)[0] for it in counts if len(it) >= _OVERFLOWS.size)

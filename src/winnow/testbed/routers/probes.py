@@ -11,8 +11,9 @@ source ports, until it has gone in as many ways as the router's routes have next
 
 A host first asks for its gateway by ARP, and sends nothing if it gets no answer.
 
-A filter may limit the rate of packets, which it counts in real time. Once some router is known to
-have one, a lost probe is sent again after ever longer rests.
+A filter may limit the rate of packets, which it counts in real time. A probe that a router with
+such a rule loses is sent again after ever longer rests. If the limit is too slow for that, the loss
+proves nothing. A limit of another kind, such as tc's, shows only when a lost probe later passes.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -53,16 +54,24 @@ class Probes:
         # For each frame that did not come out, what sends its lost probe or question again.
         self._lost: dict[Arrival, Callable[[], object]] = {}
         self._gateways: dict[tuple[Place, str | None], bytes | None] = {}
-        self._gateways_at_revision = -1
+        self._revision = -1
         self.is_paced, self._needed_s = False, 0.0
         # At which revision of the network, by router and by whether the frame must be blocked.
         self._rested_in_vain: dict[tuple[int, bool], int] = {}
+        self._periods_s: dict[int, float] = {}  # of the routers' rate limits, at this revision
+        # A router that has lost a probe, perhaps to a limit too slow to wait for: one that must
+        # arrive, at this revision, and one that must be blocked, at any.
+        self.doubted_loss: int | None = None
+        self.doubted_block: int | None = None
         self.took_s = 0.0  # of CPU time, and of rests. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
         """The different things that this router does with the flows of a frame. It is a host's own,
         or one that an earlier call has returned.
         """
+        if self._revision != self._network.revision:
+            self._revision, self.doubted_loss = self._network.revision, None
+            self._gateways, self._periods_s = {}, {}
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
             if not (mac := self._first_hop(entry, frame)):
@@ -99,22 +108,36 @@ class Probes:
         Frames that must be blocked get rests too, or the limit would hide their leak.
         """
         network, rested_s = self._network, 0.0
-        if not self.is_paced:
-            return None
         ports = route.ports if (route := network.route_for(switch, frame)) else ()
-        if not (ports and all(network.has_carrier(switch, port) for port in ports)):
-            return None
+        has_a_route = bool(ports) and all(network.has_carrier(switch, port) for port in ports)
         is_forbidden = frame.headers in network.to_be_blocked
-        is_failing = self._rested_in_vain.get((switch, is_forbidden)) == network.revision
-        is_failing &= self._needed_s > 0 or not is_forbidden
-        while rested_s < (min(2 * self._needed_s, _REST_S) if is_failing else _REST_S):
+        period_s = self._period_s(switch, frame)
+        if period_s > _REST_S:
+            self.doubted_block = switch if is_forbidden else self.doubted_block
+            self.doubted_loss = self.doubted_loss if is_forbidden else switch
+            return None
+        patience_s = 2 * period_s
+        if self.is_paced and has_a_route:
+            is_failing = self._rested_in_vain.get((switch, is_forbidden)) == network.revision
+            is_failing &= self._needed_s > 0 or not is_forbidden
+            patience_s = max(patience_s, 2 * self._needed_s if is_failing else _REST_S)
+        while rested_s < min(patience_s, _REST_S):
             sleep(rest_s := min(max(rested_s / 2, _SHORTEST_REST_S), _REST_S / 10))
             rested_s, self.took_s = rested_s + rest_s, self.took_s + rest_s
             if got := send():
                 self._needed_s = max(self._needed_s, rested_s)
                 return got
-        self._rested_in_vain[switch, is_forbidden] = network.revision
+        if rested_s:
+            self._rested_in_vain[switch, is_forbidden] = network.revision
         return None
+
+    def _period_s(self, switch: int, frame: Frame) -> float:
+        kernel = self._kernels[switch]
+        if not kernel.may_forward(inet_aton(addressee_of(frame))):
+            return 0.0
+        if switch not in self._periods_s:
+            self._periods_s[switch] = kernel.rate_limits_period_s()
+        return self._periods_s[switch]
 
     def router_with_a_rate_limit(self, losses: Collection[Arrival]) -> int | None:
         """Sends lost probes again after a rest, and names a router that then forwards one. Its
@@ -133,8 +156,6 @@ class Probes:
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
             self._network.without_gateway.discard(place)
             return mac
-        if self._gateways_at_revision != self._network.revision:
-            self._gateways, self._gateways_at_revision = {}, self._network.revision
         if (key := (place, next_hop)) not in self._gateways:
             ask = partial(self._ask_anew, place, frame)
             self._gateways[key] = ask() or self._after_rests(place[0], frame, ask)

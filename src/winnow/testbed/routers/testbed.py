@@ -42,6 +42,10 @@ _LIMITED = (
     "That may be only because router {} limits the rate of packets, and Winnow sends its own at "
     "once (lift that limit, or take that kind of packet out of `traffic`)"
 )
+_MAY_HIDE_A_LEAK = (
+    "router {} may have dropped a forbidden packet only for a rate limit that Winnow cannot wait "
+    "out, which would hide a leak (lift that limit, or let it pass a packet a second)"
+)
 _NO_ROOM_FOR_NEIGHBOURS = (
     "That may be only because the machine has dropped packets for lack of room for neighbours "
     "(raise `sysctl net.ipv4.neigh.default.gc_thresh3`, and the same for ipv6)"
@@ -245,9 +249,16 @@ class RouterTestbed(Testbed):
     def require_a_fair_network(self, failure: str) -> None:
         if neighbour_overflows(self._outside) > self._overflows:
             raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
-        if not self._crashed and (router := self._router_with_a_rate_limit()):
+        if not self._crashed and (
+            router := self._probes.doubted_loss or self._router_with_a_rate_limit()
+        ):
             raise ControllerError(f"{failure}. {_LIMITED.format(router)}", Reason.UNCONFIRMED)
         super().require_a_fair_network(failure)
+
+    def why_unfaithful(self) -> str:
+        if (router := self._probes.doubted_block) and self.checker.judges("isolation"):
+            return _MAY_HIDE_A_LEAK.format(router)
+        return super().why_unfaithful()
 
     def learns_to_check_fairly(self) -> bool:
         if self._probes.is_paced or not self._router_with_a_rate_limit():
