@@ -104,7 +104,9 @@ def _connections(checkup: Checkup, target: Target, switches: int) -> Iterator[Re
 def _channels(checkup: Checkup, target: Target) -> Iterator[Remark]:
     declared = {port for process in target.processes for port in process.ports}
     for report in checkup.channels:
-        if report.port in declared:
+        if target.routers and not report.messages:  # a daemon knows its protocol's port
+            yield Remark("note", "channels", f'port "{report.port}" was not used')
+        elif report.port in declared:
             yield _channel(report, f'port "{report.port}"', "its table under `ports`")
         elif report.messages:
             yield _channel(report, "{peers}", "[peers]")
@@ -155,6 +157,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
             remedy = "It does ask for roles, so look in the logs above for why it stopped short."
         if target.routers and checkup.violation.invariant in _REMEDIES:
             remedy = "Does each router announce its connected routes, and install those it hears?"
+        if target.nodes and checkup.violation.invariant == "blackhole":
+            remedy = "If these hosts need not reach each other, say so in `reach` (docs/labs.md)."
         first = f"with no faults, {describe_violation(checkup.violation)}"
         text = "\n".join([first, *describe_evidence(checkup.violation.witnesses[0]), remedy])
         yield Remark("FAIL", "invariants", text.strip())

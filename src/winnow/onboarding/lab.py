@@ -105,6 +105,7 @@ class LabImport:
                 "[check]",
                 f"grace = {self._grace_s}  # the seconds that the routers may take to recover",
                 f"startup = {self._grace_s + 120}",
+                'invariants = ["crash", "exception", "loop", "blackhole"]  # and "isolation"?',
                 'reach = [{ expect = "reach" }]  # every host must reach every other\n',
                 "[fuzz]\nweights = { host-move = 0 }  # each host belongs to its port's subnet\n",
                 *(f"[[process]]\n{_table(each)}" for each in processes),

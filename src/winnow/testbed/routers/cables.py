@@ -69,7 +69,7 @@ class Cables:
         self._questions: defaultdict[Place, dict[bytes, bytes]] = defaultdict(dict)
         self._serial, self._awaited_end = 0, b""  # of the probe that a router has now
         self._caught: list[tuple[int, bytes]] = []
-        self._have_asked_in_vain: set[int] = set()  # such a router keeps probes until the answer
+        self.have_asked_in_vain: set[int] = set()  # such a router keeps probes until the answer
         self._late_probe = ""  # says so, once one has come out after it was given up
         self._unanswered: set[tuple[Place, bytes]] = set()  # what the host at a port has asked for
         self._answer: bytes | None = None
@@ -144,7 +144,7 @@ class Cables:
         elif answer := self._answer_of_the_host(place, frame):
             self.hand_to(place, answer.original)
         elif discovery.is_question:
-            self._have_asked_in_vain.add(place[0])
+            self.have_asked_in_vain.add(place[0])
         elif (place, discovery.address) in self._unanswered and not frame[0] & 1:  # no broadcast
             self._unanswered.remove((place, discovery.address))
             self._answer, _ = arp_sender_in(frame)
@@ -199,7 +199,7 @@ class Cables:
             if not self._caught and any(
                 asked for at, asked in self._questions.items() if at[0] == entry[0]
             ):
-                self._have_asked_in_vain.add(entry[0])
+                self.have_asked_in_vain.add(entry[0])
             self._awaited_end = b""
             return self._caught
 
@@ -221,7 +221,7 @@ class Cables:
             )
         elif self._awaited_end and frame.endswith(self._awaited_end):
             self._caught.append((place[1], frame[: -len(PROBE_END)] + PROBE_END))
-        elif place[0] not in self._have_asked_in_vain:
+        elif place[0] not in self.have_asked_in_vain:
             self._late_probe = self._late_probe or (
                 f"router {place[0]} sent a host's packet on after Winnow had taken it for lost "
                 "(Winnow follows only what a kernel forwards at once, and unencrypted)"
@@ -241,6 +241,8 @@ def _is_management(place: Place) -> bool:
 
 def _only_quotes_a_probe(frame: bytes) -> bool:
     """Whether it is an ICMP error, which may itself be in a tunnel."""
+    if len(frame) <= PROBE_BYTES + _ICMP_QUOTE_AT:
+        return False
     quoting = packet_at(frame, max(len(frame) - PROBE_BYTES - _ICMP_QUOTE_AT, 0))
     return any(
         it and it.protocol in (IPPROTO_ICMP, IPPROTO_ICMPV6) and len(it.payload) > PROBE_BYTES

@@ -26,7 +26,7 @@ from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
 from winnow.fabric.routing import Copies, RoutedNetwork, addressee_of
 from winnow.fabric.wiring import Place
-from winnow.protocols.packets import Packet, packet_at, packet_in
+from winnow.protocols.packets import Packet, contents_at, packet_at, packet_in
 from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.trace.topologies.topology import LabHost
@@ -85,6 +85,10 @@ class Probes:
             send = partial(self._cables.try_out, entry, _as_flow(probe, flow))
             if not (caught := send() or self._after_rests(switch, frame, send) or []):
                 self._lost[*entry, frame] = send
+                # Its question may have gone into a link that had no carrier then.
+                route = self._network.route_for(switch, frame)
+                if route and any(map(kernel.is_asking_at, route.ports)):
+                    self._cables.have_asked_in_vain.add(switch)
             copies = tuple(sorted((port, _as_new(copy)) for port, copy in caught))
             if copies not in ways:
                 ways[copies] = None
@@ -191,6 +195,7 @@ def _mac_of(written: str) -> bytes:
     return bytes.fromhex(written.replace(":", ""))
 
 
+@lru_cache(maxsize=256)
 def _outermost(probe: bytes) -> Packet:
     packet = packet_in(probe) or packet_at(probe, len(probe) - PROBE_BYTES)
     assert packet
@@ -212,5 +217,7 @@ def _as_new(copy: bytes) -> bytes:
     inner = packet_at(copy, len(copy) - PROBE_BYTES)
     assert inner
     copy = _from_port(inner.as_new(), _FIRST_SOURCE_PORT)
+    if len(inner.head) == contents_at(copy):
+        return copy
     outer = _outermost(copy)
     return copy if outer.head == inner.head else _from_port(outer.as_new(), _FIRST_SOURCE_PORT)

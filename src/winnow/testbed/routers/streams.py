@@ -247,6 +247,13 @@ class Stream:
     def needs_tending(self) -> bool:
         return self.is_open and not self.is_severed and any(map(self._has_work, self.ends))
 
+    @property
+    def idle_until_s(self) -> float:
+        """If it only waits for acknowledgements, `tend` has nothing to do until one is overdue."""
+        busy = list(filter(self._has_work, self.ends))
+        awaits_more = any(it.unread or it.early or it.ending or it.repeat_at_s == inf for it in busy)
+        return 0.0 if awaits_more else min(each.repeat_at_s for each in busy)
+
     @staticmethod
     def _has_work(end: _Sender) -> bool:
         is_ending = end.ending == RESET or (end.ending and not end.has_ended)

@@ -156,9 +156,12 @@ class RouterTestbed(Testbed):
 
     @property
     def _probings_apart_s(self) -> float:
-        """In a large network, probes would otherwise take all of the time."""
+        """In a large network, probes would otherwise take all of the time. Skipped time passes
+        about ten times as fast.
+        """
         soonest_s = self.target.check.grace_s / _PROBINGS_IN_GRACE
-        return max(soonest_s, self._probes.took_s / _MOST_OF_THE_TIME)
+        share = _MOST_OF_THE_TIME**2 if self.poller.skipped_s else _MOST_OF_THE_TIME
+        return max(soonest_s, self._probes.took_s / share)
 
     def _probe_anew(self) -> None:
         """A kernel gives no news of its filters, so what probes have shown is soon forgotten."""

@@ -10,6 +10,7 @@ port itself. OSPF and IS-IS have no ports, and belong to the process that is nam
 """
 
 from collections.abc import Iterator, Mapping
+from math import inf
 from socket import IPPROTO_TCP, IPPROTO_UDP
 
 from winnow.fabric.wiring import Place
@@ -79,7 +80,7 @@ class RouterWiring(ProcessWiring):
             it: [each.name for each in self._layout.processes_on(it)] for it in kernels
         }
         self._streams: dict[Sockets, Stream] = {}
-        self._in_need: dict[Stream, None] = {}
+        self._in_need: dict[Stream, float] = {}  # and from when
         self._lanes: dict[tuple[object, ...], _Lane] = {}  # the one used longest ago comes first
         self._unrecorded = ""
         # The latest data that a router has sent on a connection which passes untouched, and when.
@@ -229,7 +230,7 @@ class RouterWiring(ProcessWiring):
         )
 
     def _note_need(self, stream: Stream) -> None:
-        self._in_need[stream] = None
+        self._in_need[stream] = 0.0
         self.poller.unflushed[self] = None
 
     @property
@@ -245,10 +246,14 @@ class RouterWiring(ProcessWiring):
             self._cables.flush()
 
     def tend_streams(self) -> None:
-        for stream in list(self._in_need):
-            stream.tend(self.poller.now_s)
+        now_s = self.poller.now_s
+        for stream in [each for each, due_s in self._in_need.items() if due_s <= now_s]:
+            self._in_need[stream] = inf
+            stream.tend(now_s)
             if not stream.needs_tending:
                 del self._in_need[stream]
+            elif self._in_need[stream]:  # or else it has just been given more to do
+                self._in_need[stream] = stream.idle_until_s
             if not stream.is_open and self._streams.get(stream.sockets) is stream:
                 del self._streams[stream.sockets]
 
