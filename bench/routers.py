@@ -58,7 +58,9 @@ def main() -> None:
         print(f"then {own_s:.0f} s took {real_s:.1f} s: {own_s / real_s:.1f} times real time")
 
     summary = record(with_default_timers(asked.daemon), topology, lines, None, Options())
-    print(f"{summary.outcome.ending}, {summary.events:,} events, {time.monotonic() - began_s:.1f} s")
+    print(
+        f"{summary.outcome.ending}, {summary.events:,} events, {time.monotonic() - began_s:.1f} s"
+    )
 
 
 if __name__ == "__main__":

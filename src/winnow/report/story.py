@@ -10,6 +10,7 @@ from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Certificate
 from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
+from winnow.report.router_words import in_routers_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.flaws import listing
 from winnow.trace.outcome import Reason
@@ -42,7 +43,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     violation = result.summary.violation or original.violation
     mistake = certificate.mistake
     path = shlex.quote(file_name)
-    return [
+    lines = [
         f"Inputs ({certificate.inputs} of {original.inputs:,}{where}):",
         *(_input_lines(result) if certificate.inputs else ["  none: it happens at start-up"]),
         *(f"  {each}" for each in early_hits_in_words(certificate)),
@@ -66,6 +67,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",
     ]
+    return in_routers_words(lines, result.header.target, result.header.topology)
 
 
 def claim_in_words(certificate: Certificate) -> list[str]:

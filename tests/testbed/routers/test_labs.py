@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from tests.cli.test_commands import winnow
 from tests.testbed.routers.test_kernels import run, shell
 from tests.testbed.routers.test_real_daemons import run as recorded
 from winnow.farm.worker.trial import try_in_sandbox
@@ -16,6 +17,7 @@ from winnow.onboarding.lab import LabImport
 from winnow.testbed.errors import StartError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Message, Summary
+from winnow.trace.output import output_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import format_topology, load_topology
@@ -84,6 +86,19 @@ def test_a_wrong_gateway_or_route_of_a_lab_is_a_blackhole(
     imported(tmp_path, STATIC, SETUPS | {"east.sh": SETUPS["east.sh"].replace(old, new)})
     violation = run_lab(tmp_path, SETTLE).violation
     assert violation and violation.invariant == "blackhole"
+
+
+def test_a_labs_failure_is_told_with_its_names_and_its_kernels_routes(tmp_path: Path) -> None:
+    imported(tmp_path, STATIC, SETUPS)
+    (path := tmp_path / "target.toml").write_text(path.read_text().replace("= 420", "= 2"))
+    flap = ({"do": f"link-{how}", "a": 1, "b": 2} for how in ("down", "up"))
+    lines = *flap, shell(1, "ip route del 100.64.2.0/24")
+    trace = recorded(tmp_path, tmp_path, str(tmp_path / "lab.clab.yml"), *lines)
+    routes = [it.text for it in output_of(trace) if it.replica == 1 and "100.64.2" in it.text]
+    assert routes == ["kernel: 100.64.2.0/24 by swp1", "kernel: 100.64.2.0/24 is gone"]
+    told = winnow("show", tmp_path / "run.trace").stdout
+    assert "link 1-2 (east to west) goes down" in told
+    assert "A packet from a to b finds no route at router 1 (east)." in told
 
 
 def test_a_command_that_fails_at_the_first_boot_is_named(tmp_path: Path) -> None:

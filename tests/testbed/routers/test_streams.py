@@ -80,7 +80,8 @@ def run(folder: Path, *lines: object, topology: Topology = LINE) -> Trace:
 
 
 def heard_by_router_3(trace: Trace) -> list[str]:
-    return [line.text.removeprefix("talk: ") for line in output_of(trace) if line.replica == 3][1:]
+    texts = (line.text for line in output_of(trace) if line.replica == 3)
+    return [text.removeprefix("talk: ") for text in texts if not text.startswith("kernel: ")][1:]
 
 
 def outage(begin_s: float, fault: dict[str, object], end: dict[str, object]) -> list[object]:

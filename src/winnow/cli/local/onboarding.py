@@ -63,7 +63,9 @@ def init(
     words = ["winnow", "check", str(path)]
     if source is None:
         texts[path] = target_text(path.resolve().parent.name, command or (), replicas)
-    elif re.search(r"""(^|[\r\n])(\{.*)?["']?(topology|nodes)["']? *:""", read_text(source, "YAML")):
+    elif re.search(
+        r"""(^|[\r\n])(\{.*)?["']?(topology|nodes)["']? *:""", read_text(source, "YAML")
+    ):
         from winnow.onboarding.lab import LabImport
 
         lab = LabImport(source, path.parent, uses_images)

@@ -21,12 +21,15 @@ from winnow.cli.local.summary import (
     warning_lines,
 )
 from winnow.cli.output import Status, example, finish, note, printable
+from winnow.report.router_words import in_routers_words
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.outcome import verdict_of
 from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import counted, describe_length
 
@@ -79,7 +82,7 @@ def record(
     )
     with _told_though_unsaved(out) as on_verdict:
         summary = recorder.record(target, topology, lines, out, settings, on_verdict=on_verdict)
-    _finish_run(summary, out)
+    _finish_run(summary, out, subject=(target, topology))
 
 
 @app.command(
@@ -181,7 +184,7 @@ def fuzz(
         summary = campaign.fuzz(
             target, topology, seed, events, out, settings, on_burst, on_verdict=on_verdict
         )
-    _finish_run(summary, out, is_interrupted(), seed=seed)
+    _finish_run(summary, out, is_interrupted(), (target, topology), seed=seed)
 
 
 @contextmanager
@@ -237,13 +240,18 @@ def _told_though_unsaved(out: Path | None) -> Iterator[Callable[[Summary], None]
 
 
 def _finish_run(
-    summary: Summary, out: Path | None, was_interrupted: bool = False, **more: object
+    summary: Summary,
+    out: Path | None,
+    was_interrupted: bool = False,
+    subject: tuple[Target, Topology] | None = None,
+    **more: object,
 ) -> NoReturn:
     for warning in warning_lines(summary):
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
+    verdict = verdict_lines(summary)
     lines = [
-        *verdict_lines(summary),
+        *(in_routers_words(verdict, *subject) if subject else verdict),
         *doubt_lines(summary),
         *outage_lines(summary),
         f"{counted(summary.events, 'event')} and {counted(summary.inputs, 'input')} "

@@ -147,6 +147,7 @@ def _fields_of(trace: Trace) -> dict[str, object]:
 def _summary_lines(trace: Trace, path: Path) -> list[str]:
     from winnow.minimize.certificate import OLD_RESULT, is_old_result, read_certificate
     from winnow.report.listing import Filter, rows_of
+    from winnow.report.router_words import in_routers_words
     from winnow.report.story import story_of
 
     header, summary = trace.header, trace.summary
@@ -177,7 +178,8 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
         lines += ["", "The last inputs (--kind input lists all):" if is_cut else "The inputs:"]
         lines += map(_format_row, inputs[-_INPUTS_IN_SUMMARY:])
     verdict = [*verdict_lines(summary), *doubt_lines(summary)]
-    return [*lines, "", *warning_lines(summary), *verdict]
+    lines += ["", *warning_lines(summary), *verdict]
+    return in_routers_words(lines, header.target, header.topology)
 
 
 def _count_lines(trace: Trace) -> list[str]:

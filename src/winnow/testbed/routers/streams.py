@@ -251,7 +251,9 @@ class Stream:
     def idle_until_s(self) -> float:
         """If it only waits for acknowledgements, `tend` has nothing to do until one is overdue."""
         busy = list(filter(self._has_work, self.ends))
-        awaits_more = any(it.unread or it.early or it.ending or it.repeat_at_s == inf for it in busy)
+        awaits_more = any(
+            it.unread or it.early or it.ending or it.repeat_at_s == inf for it in busy
+        )
         return 0.0 if awaits_more else min(each.repeat_at_s for each in busy)
 
     @staticmethod

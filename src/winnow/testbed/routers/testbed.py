@@ -21,6 +21,7 @@ from winnow.testbed.routers.kernel import RouterKernel
 from winnow.testbed.routers.kernel_tables import neighbour_overflows
 from winnow.testbed.routers.plan import MANAGEMENT, fill_in_files, plan_routers
 from winnow.testbed.routers.probes import Probes
+from winnow.testbed.routers.route_log import MOST_LOGGED_ROUTERS, RouteLog
 from winnow.testbed.routers.streams import Stream
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.routers.wiring import RouterWiring
@@ -67,6 +68,7 @@ class RouterTestbed(Testbed):
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
         self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
         self._macs: dict[Place, bytes] = {}
+        self._route_log = RouteLog(self.topology)
         self._probed_anew_at_s = 0.0
         self._limited: tuple[int, int | None] = -1, None  # a revision, and the router found then
         super().__post_init__()
@@ -128,6 +130,10 @@ class RouterTestbed(Testbed):
         kernel.forget_tables()
         if switch in self._beside:
             return
+        if len(self._plans) <= MOST_LOGGED_ROUTERS:
+            for line in self._route_log.changes(kernel.plan, kernel.routes()):
+                self.recording.add_output(self.exchange.now_us, switch, line)
+            kernel.forget_tables()  # the kernel may not have finished, and a check needs the end
         self.network.note_routes(switch)
         self.network.note_shut_ports(switch, kernel.shut_ports())
         for port, mac in kernel.macs.items():
