@@ -1,7 +1,6 @@
 """Chooses the switch and the wording that go with a target's or a message's protocol."""
 
 from collections.abc import Callable
-from importlib.metadata import PackageNotFoundError, distribution
 
 from winnow.fabric.device import Device
 from winnow.fabric.openflow import describe
@@ -17,8 +16,12 @@ _OF_THE_EXTRA = ("googleapis-common-protos", "h2", "p4runtime", "pygnmi")
 
 def why_no_switches(target: Target) -> str:
     """Says what must be installed for this target's switches, or returns ""."""
+    if not target.grpc:
+        return ""
+    from importlib.metadata import PackageNotFoundError, distribution  # it is slow to import
+
     try:
-        for name in _OF_THE_EXTRA if target.grpc else ():
+        for name in _OF_THE_EXTRA:
             distribution(name)
     except PackageNotFoundError as error:
         return (

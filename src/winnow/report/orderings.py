@@ -75,8 +75,8 @@ def _aimed(trace: Trace) -> Iterator[OrderingMark]:
     start = 0
     for position, record in enumerate(() if stored_plan(trace) else trace.records):
         if isinstance(record, Input):
-            trigger = record.line.after and _find(record.line.after, trace.records, start)
-            if isinstance(trigger, int) and trigger < position:
+            after = record.line.after
+            if after and (trigger := _find(after, trace.records, start, position)) is not None:
                 yield OrderingMark(describe_line(record.line), trigger, position)
             start = position
 
@@ -132,9 +132,11 @@ def _arrival(position: int, records: Sequence[Record]) -> int:
     return next(outcomes, len(records))
 
 
-def _find(selector: Selector, records: Sequence[Record], start: int) -> int | None:
+def _find(
+    selector: Selector, records: Sequence[Record], start: int, end: int | None = None
+) -> int | None:
     waves, last_us = 0, float("-inf")
-    for position in range(start, len(records)):
+    for position in range(start, len(records) if end is None else end):
         record = records[position]
         if selects(selector, record):
             waves += record.time_us - last_us > 1e6 * WAVE_S

@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Collection
+from functools import cache
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -124,9 +125,12 @@ def _written(part: object) -> Any:
         return [_written(each) for each in part]
     if not isinstance(part, Struct):
         return part
-    values = ((each, getattr(part, each.name)) for each in structs.fields(part))
+    values = ((each, getattr(part, each.name)) for each in _fields_of(type(part)))
     given = {each.name: _written(value) for each, value in values if value != each.default}
     return dict(zip(_keys(*given), given.values(), strict=True))
+
+
+_fields_of = cache(structs.fields)  # which evaluates a class's annotations anew at each call
 
 
 def _keys(*fields: str) -> list[str]:
