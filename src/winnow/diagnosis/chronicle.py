@@ -158,24 +158,24 @@ class Chronicle:
         self._masters[switch], self._generations[switch] = master, generation
 
     def _take_other(self, position: int, record: object) -> None:
-        if isinstance(record, Input) and record.line.selector is not None:
+        if type(record) is Input and record.line.selector is not None:
             self._traps[record.number] = record
-        elif isinstance(record, Input) and record.changed:
+        elif type(record) is Input and record.changed:
             self.steps.append(Step(position, record.number, record.line, record.master))
             self._prompt(position)
-        elif isinstance(record, Caught) and (trap := self._traps.pop(record.input_number, None)):
+        elif type(record) is Caught and (trap := self._traps.pop(record.input_number, None)):
             caught = self.records[record.message]
             if isinstance(caught, Message):
                 self.steps.append(Step(position, trap.number, trap.line, trap.master, caught))
-        elif isinstance(record, Outcome):
+        elif type(record) is Outcome:
             self.outcomes[record.message] = record.fate
             self._holds.append((record.message, position))
             self._prompt(position)
-        elif isinstance(record, Settle):
+        elif type(record) is Settle:
             self.settles.append(position)
-        elif isinstance(record, StateChange):
+        elif type(record) is StateChange:
             self.states.append((position, record))
-        elif isinstance(record, Connection):
+        elif type(record) is Connection:
             self.roles[record.switch].append((position, record))
             # A master may use a new generation just to claim a switch that has come back.
             if self._masters.get(record.switch) == ~record.replica:

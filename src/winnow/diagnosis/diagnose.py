@@ -236,8 +236,9 @@ def _names(state: StateChange, subject: str) -> bool:
     its state is called "switch".
     """
     kind, _, name = subject.partition(" ")
+    parts = _parts_of(name)
     return any(
-        _parts_of(value) == _parts_of(name) and (kind != "switch" or kind in (group, state.name))
+        _parts_of(value) == parts and (kind != "switch" or kind in (group, state.name))
         for group, value in state.groups
     )
 

@@ -7,6 +7,7 @@ network they happened. The list of bugs shows each bug's roads, but does not gro
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import islice
 
 from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.trace.events import Trace
@@ -27,7 +28,8 @@ def road_of(trace: Trace) -> str:
     names: dict[str, dict[object, str]] = defaultdict(dict)
     steps = (step for step in Chronicle(trace).steps if KINDS[step.line.do].brief)
     phrases = [_phrase(step, names) for step in steps if not is_of_an_earlier_round(step.number)]
-    return ", ".join(_folded(phrases))[:MAX_ROAD_LENGTH] or "start-up alone"
+    # Even the shortest phrases fill the road long before there are so many.
+    return ", ".join(islice(_folded(phrases), MAX_ROAD_LENGTH))[:MAX_ROAD_LENGTH] or "start-up alone"
 
 
 def _phrase(step: Step, names: dict[str, dict[object, str]]) -> str:

@@ -59,11 +59,15 @@ class Filter(Struct, frozen=True):
 def rows_of(trace: Trace, wanted: Filter) -> Iterator[ListedRecord]:
     last_input = -1
     replica_nodes = {~replica for replica in wanted.replicas}
+    lists_messages = not wanted.kinds or not wanted.kinds.isdisjoint(("openflow", "peer"))
+    is_in_range = _within(last_input, wanted.inputs)
     for position, record in enumerate(trace.records):
-        if isinstance(record, Input):
+        if type(record) is Input:
             last_input = record.number
-        time_s = record.time_us / 1e6
-        if not (_within(last_input, wanted.inputs) and _within(time_s, wanted.time_s)):
+            is_in_range = _within(last_input, wanted.inputs)
+        if not is_in_range or (type(record) is Message and not lists_messages):
+            continue
+        if not _within(time_s := record.time_us / 1e6, wanted.time_s):
             continue
         subject = trace.records[record.message] if isinstance(record, Outcome | Caught) else record
         kind, type_name = classify(subject)
@@ -84,11 +88,10 @@ def classify(record: Record) -> tuple[Kind, str]:
 
     For a record that only tells what became of a message, pass the message itself.
     """
+    if type(record) is Message:  # as nearly all are, and this is far quicker than a match
+        is_openflow = record.source >= 0 or record.dest >= 0
+        return ("openflow", type_of(record.data)) if is_openflow else ("peer", "")
     match record:
-        case Message() if record.source < 0 and record.dest < 0:
-            return "peer", ""
-        case Message():
-            return "openflow", type_of(record.data)
         case Input():
             return "input", record.line.do
         case StateChange():

@@ -74,7 +74,7 @@ def _aimed(trace: Trace) -> Iterator[OrderingMark]:
     """
     start = 0
     for position, record in enumerate(() if stored_plan(trace) else trace.records):
-        if isinstance(record, Input):
+        if type(record) is Input:
             after = record.line.after
             if after and (trigger := _find(after, trace.records, start, position)) is not None:
                 yield OrderingMark(describe_line(record.line), trigger, position)
@@ -158,6 +158,8 @@ def _in_flight(trace: Trace) -> Iterator[OrderingMark]:
     held: dict[int, Message] = {}
     ended, start = set(), start_of_last_round(records)
     for position, record in enumerate(records[start:], start):
+        if type(record) is Message:
+            continue
         if isinstance(record, Outcome):
             ended.add(record.message)
             held.pop(record.message, None)

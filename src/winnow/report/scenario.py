@@ -118,7 +118,7 @@ def _as_brief_as_replayed(lines: list[Line], quiet_s: float) -> list[Line]:
 
 
 def _as_written(trace: Trace) -> tuple[Cue, ...]:
-    steps = [record for record in trace.records if isinstance(record, Input | Settle)]
+    steps = [each for each in trace.records if type(each) is Input or type(each) is Settle]
     cues = [Cue(replace(each.line, alias=None), master=each.master) for each in steps[1:]]
     violation, wait_s = trace.summary.violation, 0.0
     if violation and violation.invariant in AT_ONCE and steps:

@@ -101,7 +101,7 @@ def steps_of(trace: Trace) -> list[Input | Settle]:
     at the end. Of a replay with several rounds, only the last is listed.
     """
     records = trace.records[start_of_last_round(trace.records) :]
-    steps = [each for each in records if isinstance(each, Input | Settle)]
+    steps = [each for each in records if type(each) is Input or type(each) is Settle]
     plan, reached = stored_plan(trace), {each.number for each in steps if isinstance(each, Input)}
     cues = as_played(plan).cues if plan and CERTIFICATE in trace.attachments else ()
     for cue in dropwhile(lambda cue: cue.number is None or cue.number in reached, cues):

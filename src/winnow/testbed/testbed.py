@@ -138,7 +138,7 @@ class Testbed(Deployment):
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self.steering.set_speeds(self.is_still)
-        self._relief.look(self.is_still)
+        self._relief.look(self.is_still, self._asleep_at_s)
 
     def _take_turn(self, turns: Turns) -> None:
         """Delivers what is due in a steered run. Once nothing is left, it starts the processes that

@@ -11,6 +11,7 @@ import pytest
 from tests.testbed.clock.bench import Bench
 from winnow.testbed.options import Options
 from winnow.testbed.pacing.overload import SLOW_SPEED, OverloadRelief
+from winnow.testbed.system.poller import Poller
 
 
 @pytest.fixture
@@ -23,45 +24,54 @@ def large() -> Any:
         options=Options(slows_when_overloaded=True),
         target=Fake(check=Fake(grace_s=2.0)),
         poller=Fake(now_s=0.0, is_starting_up=False),
-        recording=Fake(events=0),
         policy=Fake(orders=Fake(timers=[])),
         clock=clock,
     )
 
 
-def speed_after(deployment: Any, busy_s: float, events: int, then_rests: bool = False) -> float:
-    relief = OverloadRelief(deployment)
-    relief.look(is_still=True)
-    deployment.poller.now_s += busy_s
-    deployment.recording.events += events
-    relief.look(is_still=False)
-    if then_rests:
-        relief.look(is_still=True)
+def speed_after(deployment: Any, awake_s: float, is_still: bool = False) -> float:
+    deployment.poller.now_s = 10 + awake_s
+    OverloadRelief(deployment).look(is_still, asleep_at_s=10)
     return float(deployment.clock.speed)
 
 
-def test_only_a_long_spell_with_many_messages_is_slowed(large: Any) -> None:
-    spells = (0.5, 5000), (0.05, 5000), (0.5, 50)
-    assert [speed_after(large, *each) for each in spells] == [SLOW_SPEED, 1, 1]
+def test_only_a_long_spell_is_slowed_and_none_for_longer_than_grace(large: Any) -> None:
+    assert [speed_after(large, each) for each in (0.01, 0.5, 2.5)] == [1, SLOW_SPEED, 1]
 
 
-def test_a_rest_ends_it_and_so_does_a_spell_as_long_as_grace(large: Any) -> None:
-    assert speed_after(large, 0.5, 5000, then_rests=True) == speed_after(large, 2.5, 5000) == 1
+def test_a_controller_that_only_spins_is_not_slowed(large: Any) -> None:
+    assert speed_after(large, 0.5, is_still=True) == 1
+
+
+def test_a_pause_of_winnows_is_a_freeze_only_if_it_is_long_on_the_slowed_clock(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    real = Fake(now_s=0.0)
+    monkeypatch.setattr("winnow.testbed.system.poller.time", Fake(monotonic=lambda: real.now_s))
+    with closing(Poller()) as poller:
+        poller.core_waits = Fake(within=lambda *_: 0.0)  # type: ignore[assignment]
+        poller.set_speed(SLOW_SPEED)
+        frozen_s = []
+        for pause_s in (1.0, 3.0):
+            real.now_s += pause_s
+            poller.keep_up()
+            frozen_s.append(poller.stalls.frozen_s)
+        assert frozen_s == [0, 3] and poller.now_s == pytest.approx(4 * SLOW_SPEED)
 
 
 def test_the_clocks_of_an_election_that_is_being_decided_are_left_alone(large: Any) -> None:
     large.policy.orders.timers = ["an order"]
-    assert speed_after(large, 0.5, 5000) == 1
+    assert speed_after(large, 0.5) == 1
 
 
 def test_a_small_network_is_never_slowed(large: Any) -> None:
     large.topology.switches = range(16)
-    assert speed_after(large, 0.5, 5000) == 1
+    assert speed_after(large, 0.5) == 1
 
 
 def test_no_run_is_slowed_unless_it_asks(large: Any) -> None:
     large.options = Options()
-    assert speed_after(large, 0.5, 5000) == 1
+    assert speed_after(large, 0.5) == 1
 
 
 @pytest.fixture

@@ -28,6 +28,7 @@ app = typer.Typer()
 
 _KINDS = ("input", "settle", "openflow", "peer", "state", "connection")
 _INPUTS_IN_SUMMARY = 20
+_COUNTED = Message, Input, StateChange
 _TYPES_IN_SUMMARY = 6
 
 
@@ -187,10 +188,9 @@ def _count_lines(trace: Trace) -> list[str]:
 
     titles = {"input": "Inputs", "openflow": "OpenFlow", "peer": "Peers", "state": "States"}
     counts: dict[str, Counter[str]] = {kind: Counter() for kind in titles}
-    for record in trace.records:
-        if isinstance(record, Message | Input | StateChange):
-            its_kind, its_type = classify(record)
-            counts[its_kind][its_type] += 1
+    events = (each for each in trace.records if type(each) in _COUNTED)
+    for (its_kind, its_type), count in Counter(map(classify, events)).items():
+        counts[its_kind][its_type] = count
     lines = []
     for kind, title in titles.items():
         commonest = counts[kind].most_common(_TYPES_IN_SUMMARY)

@@ -173,7 +173,7 @@ def _explanation_of(
 ) -> Explanation:
     header, summary = trace.header, trace.summary
     of_last_round = islice(enumerate(trace.records), start_of_last_round(trace.records), None)
-    inputs = {at: each for at, each in of_last_round if isinstance(each, Input)}
+    inputs = {at: each for at, each in of_last_round if type(each) is Input}
     shown = list(inputs)[-(_MOST_STEPS if len(inputs) <= _MOST_STEPS or proof else _LAST_STEPS) :]
     start = shown[0] if shown else 0
     steps = {inputs[at].number: step for step, at in enumerate(shown, 1)}

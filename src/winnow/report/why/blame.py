@@ -101,6 +101,8 @@ def _history(run: ToldRun) -> list[Change]:
     outcomes = {each.message: each.fate for each in records if type(each) is Outcome}
     history, step, step_us = [], 0, 0
     for position, record in enumerate(records):
+        if type(record) is Message and max(record.source, record.dest) not in suspects.switches:
+            continue  # as nearly all records are
         said, fate, switch = None, "", 0
         if isinstance(record, Input):
             if position >= run.start:

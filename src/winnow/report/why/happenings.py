@@ -165,7 +165,7 @@ class ToldRun:
         """
         first_opened: dict[int, int] = {}
         for position, record in enumerate(self.trace.records[: self.start]):
-            if isinstance(record, Connection):
+            if type(record) is Connection:
                 first_opened.setdefault(record.replica, position)
         return {
             self.wording.of_log_line(line.text)

@@ -5,10 +5,10 @@ Here they may all share one core. Say that setting up 400 switches then takes 5 
 controller asks again if a switch has not answered within 0.5 s. It asks all of them ten times,
 which takes longer still, and on a slow machine it hardly ever catches up.
 
-So once the controller has been at work for a while without a rest, and has exchanged many messages
-in that time, all clocks go at an eighth until it rests. Winnow's own clock does too, so every wait
-of a scenario keeps its length. To the controller that is a faster processor. Shorter spells of
-work, in which its races are decided, keep their pace.
+So once the controller has been at work for a while without a rest, all clocks go at an eighth until
+it rests. Winnow's own clock does too, so every wait of a scenario keeps its length. To the
+controller that is a faster processor. Shorter spells of work, in which its races are decided, keep
+their pace.
 
 It changes what a controller's timeouts see, so only a search's replays use it, and none of those
 that certify a result. journal/what-a-replay-costs-at-400-switches.md has the figures.
@@ -17,7 +17,7 @@ that certify a result. journal/what-a-replay-costs-at-400-switches.md has the fi
 from winnow.testbed.deployment import Deployment
 
 SLOW_SPEED = 0.12  # the timekeeper counts in whole percents
-_MANY_SWITCHES, _MANY_EVENTS, _LONG_SPELL_S = 64, 500, 0.1
+_MANY_SWITCHES, _LONG_SPELL_S = 64, 0.05
 
 
 class OverloadRelief:
@@ -25,18 +25,14 @@ class OverloadRelief:
         self._deployment = deployment
         is_large = len(deployment.topology.switches) >= _MANY_SWITCHES
         self._is_on = is_large and deployment.options.slows_when_overloaded
-        self._rested_at_s, self._events_then = 0.0, 0
 
-    def look(self, is_still: bool) -> None:
+    def look(self, is_still: bool, asleep_at_s: float) -> None:
+        """A controller that spins can count as still, though it was last asleep long ago."""
         if not self._is_on:
             return
-        deployment, check = self._deployment, self._deployment.target.check
-        poller, events = deployment.poller, deployment.recording.events
-        if is_still:
-            self._rested_at_s, self._events_then = poller.now_s, events
+        deployment, poller = self._deployment, self._deployment.poller
         # A controller that never rests must not be waited for eight times as long.
-        longest_s = check.grace_s * (2 if poller.is_starting_up else 1)
-        is_long = _LONG_SPELL_S <= poller.now_s - self._rested_at_s < longest_s
-        is_overloaded = is_long and events - self._events_then >= _MANY_EVENTS
+        longest_s = deployment.target.check.grace_s * (2 if poller.is_starting_up else 1)
+        is_overloaded = not is_still and _LONG_SPELL_S <= poller.now_s - asleep_at_s < longest_s
         is_steered = deployment.policy.orders.timers or deployment.clock.speeds
         deployment.clock.set_common_speed(SLOW_SPEED if is_overloaded and not is_steered else 1)

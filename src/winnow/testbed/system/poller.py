@@ -168,7 +168,7 @@ class Poller:
         self._has_carried_heartbeats |= bool(self.urgent)
         is_harmless = self.is_starting_up or not self._has_carried_heartbeats
         queued_s = self.core_waits.within(real_s - gap_s, real_s) if is_harmless else 0.0
-        if gap_s - queued_s > _STALL_S:
+        if (gap_s - queued_s) * self.speed > _STALL_S:  # a heartbeat is late by its own clock
             self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 
     def serve(self, ready: list[tuple[int, int]]) -> None:

@@ -18,6 +18,7 @@ struct group *groups;
 
 #define MOST_IDS (1 << 22) /* the kernel's PID_MAX_LIMIT */
 #define GONE -1
+#define MOST_STOPS_AT_ONCE 32
 /* For each id, the thread's place in `threads`, counted from 1. It is 0 if it never was ours. */
 static int places[MOST_IDS];
 static bool is_ending; /* the call at which a thread has just stopped ends its process badly */
@@ -353,10 +354,11 @@ bool serve_one(pid_t wanted)
     return id > 0;
 }
 
-/* Threads on other cores may keep stopping. So this makes one round, and says if more may be left. */
+/* Threads may keep stopping, and Winnow must not wait for its answer meanwhile. So this serves only
+ * so many, and says if more may be left. */
 bool serve_all_stops(void)
 {
-    for (int round = 0; round <= thread_count; round++)
+    for (int round = 0; round <= earlier(thread_count, MOST_STOPS_AT_ONCE); round++)
         if (!serve_one(-1))
             return false;
     return true;
