@@ -20,7 +20,10 @@ So the slower the machine, the more work there is. With two replays on one core,
 | The same: replays with no verdict | 6 | 1 |
 | Two whole traces, overlapped, once each | 13.8 and 17.1 s | 10.7 and 12.2 s |
 
-One more replay of the new build, with a core to itself, had no verdict, and its reason was not kept. The next 27 of the same all hit.
+That is the first form, which slowed a spell only after 0.1 s and 500 messages. **It made about one replay in twenty inconclusive,** even with a core to itself. A slowed start is short on the controller's clock,
+so Heron's 1,200 timers for handshakes now fired after it, all at once and with no message. The timekeeper served them for 0.2 s without answering Winnow, and 0.25 s count as a freeze.
+Now any spell of 0.05 s is slowed, the timekeeper answers after 32 stops, and a freeze is measured on the slowed clock. That pause was in 9 of 14 replays before, and in none of 12 after.
+With two to a core, on a busier machine, eight replays then took 16.6 to 17.4 s, and all had a verdict.
 
 | Change | Gain by itself, on seed 7138 |
 |---|---|
@@ -64,6 +67,7 @@ The controller takes 6.7 s of 15, Winnow's Python 6.8 and the timekeeper 1.4. Ha
 | `SCHED_BATCH` for the controller alone | 13.2 and 13.0 to 13.2 and 12.8 s |
 | Rarer garbage collections | 13.7 s, twice |
 | Skips of 20 ms towards the end of a settle's quiet time | 19.0 and 16.9 to 18.2 and 16.9 s. Nothing on a small replay |
+| Slow clocks all through the layers, also while idle (`bench/alternatives/own_cpu/slow_layers.patch`) | 16.4 s both ways. It saves a tenth of the polls, since most of the controller's time there is the waits of the inputs |
 | Leaving out the far inputs that name a replica | 15.8 to 11.0 s. That is another subsequence, so it is for the search to ask for |
 
 No function of Winnow's Python takes a tenth of it, and that one is `send`. A native module that only moves bytes would leave 5 s of its 6.8.
@@ -74,6 +78,33 @@ A survey took 2.05 s on the farm, and takes about 1.1 s here: a tenth to decode 
 With quicker passes over the records, four traces took 1.08 s on average before and 0.94 after, with the very same outlines and studies.
 
 A worker that has a study opens a trace in 0.01 s, and decodes only the blocks that its replay needs. But its first hit with an added input has to diagnose the whole recording, and that went record by record through a lookup. It took 0.4 to 0.9 s, and takes 0.2 to 0.45.
+
+## The commands
+
+Seconds on one core, once each. The long trace is a recording of `lost-update` with 1.95 million events and 24,473 inputs. The outputs of `show` and `export` are the same as before.
+
+| | A result | Two million events, before | After |
+|---|---|---|---|
+| `show` | 0.55 | 10.4 | 5.2 |
+| `show` with filters | | 4.0 | 3.3 |
+| `export` | 0.45 | 13.1 | 6.5 |
+| `report` | 1.1 | 22.3 | 15.1 |
+| `verify` | 0.5 | | |
+| `replay` | 1.7 | | |
+
+`winnow --version` takes 0.44 s, all of it imports, and to decode and check the long trace takes 2.3 s. `export` evaluated a class's annotations anew for each line, and `report` had two passes that were quadratic.
+`isinstance` costs 130 ns on a record and `type(...) is` 22, which counts in a pass over millions.
+
+## Fuzzing
+
+**The aim of twice the events for each core-second is missed.** On 400 switches, with seeds 8811 to 8813 and both builds at the same time:
+
+| CPU µs an event | Before | After |
+|---|---|---|
+| Kestrel | 138, 127, 145 | 134, 135, 143 |
+| Heron | 250, 224, 266 | 239, 194, 236 |
+
+Winnow's Python is 43% of Kestrel's row. So the rate would not double even if that cost nothing.
 
 ## What stands in the way
 
