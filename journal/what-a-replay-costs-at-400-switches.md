@@ -92,7 +92,7 @@ Seconds on one core, once each. The long trace is a recording of `lost-update` w
 | `verify` | 0.5 | | |
 | `replay` | 1.7 | | |
 
-`winnow --version` takes 0.44 s, all of it imports, and to decode and check the long trace takes 2.3 s. `export` evaluated a class's annotations anew for each line, and `report` had two passes that were quadratic.
+`winnow --version` takes 0.44 s, all of it imports, and to decode and check the long trace takes about 2 s. `export` evaluated a class's annotations anew for each line, and `report` had two passes that were quadratic.
 `isinstance` costs 130 ns on a record and `type(...) is` 22, which counts in a pass over millions.
 
 ## Fuzzing

@@ -29,7 +29,9 @@ def road_of(trace: Trace) -> str:
     steps = (step for step in Chronicle(trace).steps if KINDS[step.line.do].brief)
     phrases = [_phrase(step, names) for step in steps if not is_of_an_earlier_round(step.number)]
     # Even the shortest phrases fill the road long before there are so many.
-    return ", ".join(islice(_folded(phrases), MAX_ROAD_LENGTH))[:MAX_ROAD_LENGTH] or "start-up alone"
+    return (
+        ", ".join(islice(_folded(phrases), MAX_ROAD_LENGTH))[:MAX_ROAD_LENGTH] or "start-up alone"
+    )
 
 
 def _phrase(step: Step, names: dict[str, dict[object, str]]) -> str:
