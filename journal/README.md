@@ -63,6 +63,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [A night belongs to the farm](a-night-belongs-to-the-farm.md)
 - [Entries by experiment](entries-by-experiment.md)
+- [Sorting failures by a few replays](sorting-by-a-few-replays.md)
 - [What real nights showed about the list of bugs](what-real-nights-showed.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)

@@ -1,6 +1,6 @@
 # What real nights showed about the list of bugs
 
-The sections down to the last were written on a line of work that was never released, and its commits and `bench.nightly.study` are in `bench/alternatives/unreleased.patch`. [The last](#what-was-taken-over-and-two-more-nights) says what of it is in Winnow.
+The sections down to the last were written on a line of work that was never released, and its code, with `bench.nightly.study`, was in `bench/alternatives/unreleased.patch` until [matches](sorting-by-a-few-replays.md) replaced it. [The last](#what-was-taken-over-and-two-more-nights) says what of it is in Winnow.
 
 **The problem.** [The last comparison](entries-by-experiment.md#nights-which-were-too-short) had nights of minutes, and listed fewer bugs with more doubts than the code before it. Nobody knew whether that was a regression.
 So four nights ran side by side on 56 workers of separate machines, with all planted bugs on. We changed the code by what they showed, and then ran four fresh ones on 192 workers.

@@ -18,6 +18,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -28,6 +29,8 @@ from bench.found.subjects import SUBJECTS, NotingSubject, PlantedBug, Subject
 from bench.meanwhile import worker_seconds
 from bench.nightly.table import Listed, NightRecord, the_list, the_table
 from bench.nightly.truth import Judge, build_with
+from winnow.cli.connection import patiently
+from winnow.cli.farm.jobs import follow
 from winnow.farm.client import Client
 from winnow.farm.intake.shapes import CampaignRequest, NightRequest
 from winnow.farm.model.jobs import Job
@@ -49,18 +52,31 @@ def _open_jobs(client: Client, target: Target) -> list[Job]:
     return [job for job in jobs if job.target == target.name]
 
 
+def _seconds_to_fill(client: Client, workers: int) -> float:
+    """Until nine in ten of the workers are busy. It gives up after a minute."""
+    began_s = time.monotonic()
+    while client.farm().idle_workers > 0.1 * workers and time.monotonic() < began_s + 60:
+        time.sleep(0.25)
+    return time.monotonic() - began_s
+
+
 def _run(
     client: Client, subject: Subject, target: Target, wanted: argparse.Namespace
 ) -> NightRecord:
     workers, began_unix_s, fuzzed_before_s = client.farm().workers, time.time(), _fuzzing_s()
     topology, seconds = wanted.topology or subject.topology, 60 * wanted.minutes
+    report, filled_s = None, 0.0
     if wanted.campaigns:
         network = load_topology(topology)
         request = CampaignRequest(target, network, wanted.seed, subject.events, wanted.campaigns)
         client.start_campaign(request)
     else:
         networks = {each: load_topology(each) for each in with_smaller([topology])}
-        client.start_night(NightRequest(target, networks, seconds, wanted.seed, subject.events))
+        asked = NightRequest(target, networks, seconds, wanted.seed, subject.events)
+        night = client.start_night(replace(asked, with_checks=True))
+        filled_s = _seconds_to_fill(client, workers)
+        follow(client, night, lambda _: None)
+        report = patiently(partial(client.night, night.job))
     while time.time() < began_unix_s + seconds and _open_jobs(client, target):
         time.sleep(_LOOK_EVERY_S)
     ended_unix_s, fuzzing_s = time.time(), _fuzzing_s() - fuzzed_before_s
@@ -76,7 +92,8 @@ def _run(
         client.cancel(job.job)
     fuzzed = (job.ended_unix_s or ended_unix_s for job in jobs.values() if job.campaign)
     times = began_unix_s, ended_unix_s, fuzzing_s, max(fuzzed, default=ended_unix_s)
-    return NightRecord(wanted.subject, wanted.seed, workers, [*subject.bugs], *times, listed)
+    record = NightRecord(wanted.subject, wanted.seed, workers, [*subject.bugs], *times, listed)
+    return replace(record, report=report, filled_s=filled_s)
 
 
 def _judge(judge: Judge, night: NightRecord, sample: int) -> None:

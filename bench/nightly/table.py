@@ -2,13 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from statistics import geometric_mean
+from statistics import geometric_mean, median
 
 from msgspec import Struct
 
 from bench.found.subjects import UNKNOWN
 from winnow.diagnosis.pattern import pattern_of_result
 from winnow.farm.bugs.records import Bug
+from winnow.farm.intake.shapes import NightReport
 from winnow.farm.model.jobs import Job
 
 
@@ -41,6 +42,8 @@ class NightRecord(Struct):
     listed: list[Listed]
     truth: dict[str, str] = {}  # by job, for every result and a sample of the unexamined failures
     flaws: dict[str, str] = {}  # of each result, or ""
+    report: NightReport | None = None
+    filled_s: float = 0.0  # until the farm was busy
 
     @property
     def entries(self) -> list[Listed]:
@@ -119,11 +122,28 @@ def the_table(night: NightRecord) -> Iterator[str]:
         "Entries with neither experiment; with walks alone; with second searches alone": (
             f"{_entries(jobs)}; {_entries(jobs, walks=True)}; {_entries(jobs, searches_again=True)}"
         ),
+        "Matches, and their median worker-seconds; the same for results": "; ".join(
+            f"{len(some)}, {median([job.worker_s for job in some] or [0]):.0f}"
+            for some in ([it for it in jobs if it.is_a_match], [it for it in jobs if it.result])
+        ),
         "Second searches": dict(Counter(job.state for job in jobs if job.rules_out)),
     }
+    rows |= _of_the_night_itself(night.report, night.filled_s) if night.report else {}
     yield f"| {night.subject}, seed {night.seed}, {night.workers} workers for {seconds:.0f} s | |"
     yield "|---|---|"
     yield from (f"| {name} | {value} |" for name, value in rows.items())
+
+
+def _of_the_night_itself(report: NightReport, filled_s: float) -> dict[str, object]:
+    job, shares = report.job, report.coverage.topologies
+    late_s = (job.ended_unix_s or 0) - (job.night.until_unix_s if job.night else 0)
+    asked = shares[0].seconds / max(sum(each.seconds for each in shares), 1)
+    return {
+        "Seconds to fill the farm (10); past its stated end (0)": f"{filled_s:.1f}; {late_s:.0f}",
+        "The asked network's share of the fuzzing (half)": f"{asked:.0%}",
+        "Failing traces that the farm lacked at the end (none)": report.missing_failures,
+        "Its verdict": report.verdict.headline if report.verdict else "",
+    }
 
 
 def _entries(jobs: list[Job], *, walks: bool = False, searches_again: bool = False) -> int:

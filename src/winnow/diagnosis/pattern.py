@@ -68,8 +68,11 @@ def pattern_of_result(found: Diagnosis, road: str) -> str:
     A crash with no stack does not say where it happened, and many may end in one error, such as
     "status 1". So two of those are one bug only if the same inputs lead to both.
     """
-    is_nameless = found.invariant == "crash" and not found.stack
-    return digest(pattern_of(found), road) if is_nameless else pattern_of(found)
+    return digest(pattern_of(found), road) if is_a_nameless_crash(found) else pattern_of(found)
+
+
+def is_a_nameless_crash(found: Diagnosis) -> bool:
+    return found.invariant == "crash" and not found.stack
 
 
 def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:

@@ -67,6 +67,7 @@ class Limits(Struct, frozen=True):
     replays: int = 5000
     topology: bool = True  # whether the result may be on fewer switches
     needed_kinds: tuple[str, ...] = ()  # of the inputs of the controller's earlier results
+    known_triggers: tuple[tuple[str, ...], ...] = ()  # the kinds of those that this may be like
     # On one machine, lost and spoilt replays count towards `replays` too, since the user can carry
     # on with a larger budget. And some replays run alone there before a batch.
     is_local: bool = False
@@ -92,6 +93,7 @@ class Search:
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
         self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
+        self._bench.known_triggers = limits.known_triggers
         self._evidence = self._bench.first_rounds  # which has every replay
         self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
         self._deadline = Deadline(self._bench, self.ledger, self._certifying, limits.overlaps)
@@ -192,6 +194,10 @@ class Search:
         """Whether this hit is smaller than the one that the user would get if the search ended."""
         best = best_uncertified(self._bench, self._bench.lead, self.spare_logs)
         return best is None or (len(played.inputs), hit.orderings) < (best.inputs, best.orderings)
+
+    def may_have_slipped(self, hit: Subsequence) -> bool:
+        """Whether a trace that has hit may show another bug than the recording, as things stand."""
+        return bool(self._evidence.guard.doubt(hit))
 
     @property
     def spoilt_in_a_row(self) -> int:

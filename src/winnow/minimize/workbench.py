@@ -62,6 +62,7 @@ class Workbench:
         self.all_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), rounds_of)
         self.guesses: list[Subsequence] | None = None  # the first candidates, once they are made
         self.openings: list[Subsequence] | None = None  # those in the words of the trace's author
+        self.known_triggers: tuple[tuple[str, ...], ...] = ()  # see passes/known.py
         self.ingredients = Ingredients(self.candidates)
         self._acceptances: dict[Evidence, Acceptance] = {}
         self._explanations: dict[bool, RateExplanations] = {}  # the latest, by whether rounds count

@@ -9,6 +9,9 @@ _SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.25, 20.0, 300.0
 _SHIFTS_A_SECOND = 5
 _UNREPORTED_SHARE = 0.03
 _USUAL_FUZZING_SHARE, _LEAST_FUZZING_SHARE = 0.9, 0.5
+# What it takes to list a dozen bugs does not shrink with the night. So until its searches have had
+# this much, fuzzing keeps only a small share while any failure waits to be sorted.
+_FIRST_SEARCHES_WORKER_S, _SHARE_BESIDE_THE_FIRST_SEARCHES = 7200.0, 0.3
 # The part of all the night's worker time that searches may have used, at its start and at its end.
 _FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.07, 0.15
 # Most bugs turn up in this much of the workers' time, so searches do not yet cut into it. On 25
@@ -44,11 +47,14 @@ def shift_length_s(elapsed_s: float, workers: int) -> float:
 def fuzzing_share(has_new_failures: bool, searched: float, elapsed: float, spent_s: float) -> float:
     """The share of the workers that goes on fuzzing, however many failures wait to be minimized.
 
-    A failure that may be a new bug should not wait, so minimizing may then take half of the
-    workers, until it has used up its allowance. `searched` is the part of the whole night's worker
-    time that minimizing has had, `elapsed` is the part of the night that is over, and `spent_s` is
-    all workers' time so far.
+    A failure that may be a new bug, or that would sort others, should not wait. So minimizing may
+    then take half of the workers, until it has used up its allowance. `searched` is the part of the
+    whole night's worker time that minimizing has had, `elapsed` is the part of the night that is
+    over, and `spent_s` is all workers' time so far.
     """
     allowance = _FIRST_ALLOWANCE + (_LAST_ALLOWANCE - _FIRST_ALLOWANCE) * elapsed
-    is_urgent = has_new_failures and searched < allowance and spent_s > _OPENING_WORKER_S
-    return _LEAST_FUZZING_SHARE if is_urgent else _USUAL_FUZZING_SHARE
+    if not has_new_failures or spent_s <= _OPENING_WORKER_S:
+        return _USUAL_FUZZING_SHARE
+    if searched * spent_s < _FIRST_SEARCHES_WORKER_S * elapsed:
+        return _SHARE_BESIDE_THE_FIRST_SEARCHES
+    return _LEAST_FUZZING_SHARE if searched < allowance else _USUAL_FUZZING_SHARE

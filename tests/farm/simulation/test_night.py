@@ -171,15 +171,18 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         flood = dict([await _find(world, Kind()) for _ in range(60)])
         rare = dict([await _find(world, kind) for kind in (NEEDS_MORE, UNLIKE)])
         await world.until(lambda: not any(world.job(job).is_open for job in flood | rare), 900)
-        # A bug that needs all that the flood does, and more, is listed apart at its second result.
-        rare |= dict([await _find(world, kind) for kind in (NEEDS_LESS, NEEDS_MORE)])
-        await world.until(lambda: not any(world.job(job).is_open for job in rare), 900)
+        rare |= dict([await _find(world, NEEDS_LESS)])
+        again, _ = await _find(world, NEEDS_MORE)
+        await world.until(lambda: not any(world.job(job).is_open for job in (*rare, again)), 900)
         for job, cause in rare.items():
             check_answer(world, job, cause)
-        for job in flood | rare:
+        assert world.job(again).is_a_match and world.job(again).duplicate_of == next(iter(rare))
+        for job in (*flood, *rare, again):
             check_records(world, job)
             check_starts(world, job)
-        duplicates = [job for job in map(world.job, flood) if job.state == "duplicate"]
+        matches = [job for job in map(world.job, (*flood, again)) if job.is_a_match]
+        ended = (job for job in map(world.job, flood) if job.state == "duplicate")
+        duplicates = [job for job in ended if job not in matches]
         assert len(duplicates) >= 57
         assert all(job.result is None and job.trace for job in duplicates)
         assert all(job.duplicate_of in flood for job in duplicates)
@@ -187,7 +190,7 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
 
         await asyncio.sleep(30)
         report = await _report(world, night)
-        assert report.coverage.failures["duplicate"] == len(duplicates)
+        assert report.coverage.failures["duplicate"] == len(duplicates) + len(matches)
         assert sum(times for _, times in report.bugs) == 64
         # One bug needs nothing that the flood lacks, so the unexamined may be of either.
         unsorted = [times for bug, times in report.bugs if bug.state == "unsorted"]

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import standin_trace
+from tests.farm.simulation.flood import Kind
 from tests.farm.simulation.test_flood import UNLIKE
 from tests.farm.simulation.test_night import _find, world  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
@@ -62,12 +63,12 @@ def test_a_muted_bugs_search_that_is_open_at_the_end_does_not_fail_the_night(
         await world.start(coordinators=2, workers=3)
         night = await _start(world, replace(REQUEST, seconds=600))
         fuzz_until_s = world.now_s + fuzzing_seconds(600)
-        for _ in range(results):
-            job, _cause = await _find(world, UNLIKE)
+        for inputs in range(1, results + 1):  # each needs one more, and so is no match
+            job, _cause = await _find(world, Kind(UNLIKE.needs, inputs))
             await world.until(lambda: world.job(job).state == "done", within_s=250)  # noqa: B023
         await world.ask(lambda it: it.triage.edit(job, BugEdit(muted="known"), "key", "me"))
         await asyncio.sleep(fuzz_until_s - world.now_s - 3)
-        last, _cause = await _find(world, UNLIKE, replay_s)
+        last, _cause = await _find(world, Kind(UNLIKE.needs, results + 1), replay_s)
         verdict = (await _ended(world, night)).verdict
         assert verdict and verdict.name == name
         assert world.job(last).state == ("done" if replay_s == 8 else "running")

@@ -568,8 +568,9 @@ def test_a_failure_whose_diagnosis_cannot_be_checked_is_searched(
         world.trusts_one_machine = False
         world.workers += map(world.new_worker, "abc")
         await world.start(coordinators=1, workers=0)
-        known = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.0)
-        assert [(await _find(world, known, "a")).state for _ in range(4)] == ["done"] * 4
+        # Each needs one more input, so that none can end as a match.
+        alike = [planted_as(Kind(inputs=n), world.chance, 24, 1.0, 0.0) for n in range(2, 6)]
+        assert [(await _find(world, each, "a")).state for each in alike] == ["done"] * 4
 
     monkeypatch.setattr(StandinPerformer, "_audit", fail_on_guesses)
     world.run(story())

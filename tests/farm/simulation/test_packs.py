@@ -1,7 +1,7 @@
 """A flooded night with real outboxes, packs and coordinators, in simulated time."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -256,6 +256,30 @@ def test_a_spot_check_lists_a_bug_whose_first_guesses_are_those_of_the_common_on
         assert world.job(hidden.job).is_spot_check
         await asyncio.sleep(60)
         await _require_each_failure_once(world, flood, night)
+
+    world.run(story())
+
+
+def test_failures_that_two_bugs_explain_are_each_sorted_by_a_few_replays(
+    world: World, flood: Flood
+) -> None:
+    truth: Counter[int] = Counter()
+
+    def two_alike_and_then_a_third(_host: str) -> Planted:
+        name = "look-alike" if truth.total() % 3 else "common"
+        name = "new" if truth.total() >= 110 else name
+        truth[CAUSES[name]] += 1
+        return flood.bug(name)
+
+    async def story() -> None:
+        flood.next_bug = two_alike_and_then_a_third
+        await flood.start(coordinators=1)
+        report = await _ended(world, await _start(world, replace(REQUEST, seconds=120)))
+        counted = {bug.inputs: times for bug, times in report.bugs if bug.state != "unsorted"}
+        assert counted.keys() == truth.keys()
+        assert all(counted[each] <= truth[each] for each in truth)
+        alone = [job for job in _jobs(world, "minimize") if not (job.unpacked_from or job.replays)]
+        assert counted[CAUSES["common"]] + counted[CAUSES["look-alike"]] >= 110 - len(alone)
 
     world.run(story())
 

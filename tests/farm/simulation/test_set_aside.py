@@ -81,7 +81,7 @@ def test_a_search_that_is_set_aside_while_its_result_is_assembled_gets_that_resu
         await world.start(coordinators=3, workers=4)
         known = await _find(world, planted_as(Kind(), world.chance, replay_s=1.0), "known")
         await world.until(lambda: not world.job(known).is_open, within_s=300)
-        slow = planted_as(Kind(), world.chance, replay_s=6.0)
+        slow = planted_as(Kind(inputs=4), world.chance, replay_s=6.0)  # so it is no match
         job = await _find(world, slow, "slow")
         await world.until(lambda: not world.job(job).is_open, within_s=600)
         assert job in assembling

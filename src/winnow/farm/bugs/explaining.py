@@ -13,9 +13,13 @@ trace shows which part of it the bug needed:
 So a result explains a later failure if the two first guesses agree on what went wrong, and the
 later one has every circumstance (*trait*) that the result needed. A result explains only failures
 of its own build. Each new build therefore gets fresh results, and a fixed bug can hide no other.
+
+A failure that has matched a result (matching.py) shows the same of its own first guess, for a small
+part of the cost. It counts as one more witness, and names that result.
 """
 
 from collections import defaultdict
+from operator import countOf
 from typing import NamedTuple
 
 from winnow.farm.model.jobs import Job
@@ -46,8 +50,8 @@ def look_alikes_of(job: Job) -> LookAlikes:
 
 class Explanations:
     def __init__(self) -> None:
-        # The jobs that have a result, by the traits that this result confirmed.
-        self._jobs: dict[LookAlikes, dict[Traits, dict[str, None]]] = defaultdict(dict)
+        # For the traits that each witness has confirmed: the job with the result, by that witness.
+        self._jobs: dict[LookAlikes, dict[Traits, dict[str, str]]] = defaultdict(dict)
         self._with_a_stack: set[str] = set()  # those of crashes whose first guesses say where
 
     def take_job(self, job: Job) -> bool:
@@ -59,16 +63,19 @@ class Explanations:
         over before the harm began: every long trace has those, so it would account for other bugs'
         failures too.
         """
-        if job.state != "done" or job.first_guess is None or job.doubt:
+        if not (job.state == "done" or job.is_a_match) or job.first_guess is None or job.doubt:
             return False
         if job.diagnosis and job.diagnosis.earlier and not job.diagnosis.circumstances:
             return False
         needed = job.traits & (job.diagnosis or job.first_guess).traits
         if job.first_guess.stack:  # a crash is listed by its stack alone
             needed = Traits()
-        self._jobs[look_alikes_of(job)].setdefault(needed, {})[job.job] = None
+        result = (job.is_a_match and job.duplicate_of) or job.job
+        witnesses = self._jobs[look_alikes_of(job)].setdefault(needed, {})
+        if countOf(witnesses.values(), result) < 2:  # further matches would tell nothing
+            witnesses[job.job] = result
         if job.first_guess.stack:
-            self._with_a_stack.add(job.job)
+            self._with_a_stack.add(result)
         return True
 
     def of(self, look_alikes: LookAlikes, traits: Traits) -> list[str]:
@@ -76,10 +83,10 @@ class Explanations:
 
         `traits` are the circumstances of the new failure, such as a takeover or a lost write. A job
         matches if its own failure was similar, and these include all that its minimized trace
-        needed.
+        needed. It is there again if such a failure has matched it.
         """
         known = self._jobs.get(look_alikes, {})
-        return [job for needed, jobs in known.items() if needed <= traits for job in jobs]
+        return [job for needed, jobs in known.items() if needed <= traits for job in jobs.values()]
 
     def are_enough(self, jobs: list[str]) -> bool:
         """Whether a failure that these jobs' results explain may be counted under their bug.

@@ -1,21 +1,101 @@
-"""Remembers which violations and patterns have a result, for later searches. No I/O."""
+"""Remembers the results that a controller has, for the sorting of later failures. No I/O."""
 
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from typing import NamedTuple
+
+from winnow.diagnosis.kinship import are_kin, is_only_revealed_later
+from winnow.diagnosis.pattern import is_a_nameless_crash, pattern_of
+from winnow.diagnosis.record import Diagnosis
 from winnow.farm.model.jobs import Job
+
+Trigger = tuple[str, ...]  # the kinds of a result's inputs, sorted
+_Violation = tuple[str, str, str]  # a project, a build's digest and a group
+
+_MOST_TRIGGERS_TO_TRY = 4
+
+
+class KnownResult(NamedTuple):
+    job: str
+    diagnosis: Diagnosis
+    road: str
+    trigger: Trigger
+    own_pattern: str
+    listed_pattern: str  # another than its own, if it has joined that entry
 
 
 class KnownResults:
     def __init__(self) -> None:
-        self._violations: set[tuple[str, str, str]] = set()
+        self.is_muted: Callable[[str, str], bool] = lambda _team, _job: False  # that job's bug
+        self._violations: set[_Violation] = set()
         self._patterns: set[tuple[str, str]] = set()  # with their projects
+        # The first result of each pattern, for each trigger.
+        self._results: dict[_Violation, dict[Trigger, list[KnownResult]]] = defaultdict(dict)
+        self._looks: dict[_Violation, set[tuple[str, Trigger]]] = defaultdict(set)  # signatures
+        self._joined: dict[tuple[str, str], str] = {}  # by project and pattern
 
     def take_job(self, job: Job) -> None:
-        if job.state == "done" and job.pattern:
-            self._patterns.add((job.project, job.pattern))
-            self._violations.update(() if job.doubt else [_violation_of(job)])
+        violation, trigger = _violation_of(job), tuple(sorted(job.needed_kinds))
+        if job.first_guess and (job.is_a_match or job.state == "done") and not job.doubt:
+            self._looks[violation].add((job.first_guess.signature, trigger))
+        if job.state != "done" or not job.pattern:
+            return
+        self._patterns.add((job.project, job.pattern))
+        self._violations.update(() if job.doubt else [violation])
+        found = job.diagnosis
+        # A spot check may not be in the list of bugs, and then no failure could follow it there.
+        if not found or is_a_nameless_crash(found) or job.doubt or job.is_spot_check:
+            return
+        result = KnownResult(
+            job.job, found, job.shape or "", trigger, pattern_of(found), job.pattern
+        )
+        alike = self._results[violation].setdefault(trigger, [])
+        if all(each.own_pattern != result.own_pattern for each in alike):
+            alike.append(result)
+        # A bug's plainest trigger comes in every build, and must find the entry that it has joined.
+        others = (it for it in self._of_violation(job) if it.listed_pattern == job.pattern)
+        if all(len(trigger) <= len(each.trigger) for each in others):
+            self._joined.setdefault((job.project, result.own_pattern), job.pattern)
+
+    def by_trigger(self, job: Job) -> dict[Trigger, list[KnownResult]]:
+        """The results of this job's build and violation."""
+        return self._results.get(_violation_of(job), {})
+
+    def triggers_to_try(self, job: Job) -> tuple[Trigger, ...]:
+        """Those that look-alikes of this failure had come first, and otherwise the shortest."""
+        if not (job.needs_no_search and job.first_guess):
+            return ()
+        looks, signature = self._looks.get(_violation_of(job), ()), job.first_guess.signature
+        ranked = sorted(
+            self.by_trigger(job), key=lambda it: ((signature, it) not in looks, len(it))
+        )
+        return tuple(ranked[:_MOST_TRIGGERS_TO_TRY])
 
     def is_listed(self, job: Job, pattern: str) -> bool:
-        """Whether an earlier result of this job's controller has founded an entry by `pattern`."""
+        """Whether an earlier result of this job's controller is listed under `pattern`."""
         return (job.project, pattern) in self._patterns
+
+    def entry_for(
+        self, job: Job, found: Diagnosis, road: str, parts: Collection[str]
+    ) -> str | None:
+        """The pattern of the entry that this job's result should join, if it is not its own.
+
+        `parts` are the patterns with which parts of that result have failed. A result joins only
+        one of its own build, and none that is muted, since a wrong guess would then hide a bug.
+        """
+        if self.is_listed(job, pattern_of(found)):
+            return None
+        if joined := self._joined.get((job.project, pattern_of(found))):
+            return joined
+        kin = [
+            each
+            for each in self._of_violation(job)
+            if are_kin(each.diagnosis, found, has_same_inputs=each.road == road)
+            or (each.own_pattern in parts and is_only_revealed_later(each.diagnosis, found))
+        ]
+        patterns = {each.listed_pattern for each in kin}
+        is_sure = len(patterns) == 1 and not any(self.is_muted(job.team, each.job) for each in kin)
+        return patterns.pop() if is_sure else None
 
     def sharing_group(self, job: Job) -> str:
         """The group of jobs with which this one splits a share of the workers.
@@ -26,6 +106,9 @@ class KnownResults:
         is_known = job.part_of and _violation_of(job) in self._violations
         return f"known in {job.part_of}" if is_known else job.group
 
+    def _of_violation(self, job: Job) -> list[KnownResult]:
+        return [each for alike in self.by_trigger(job).values() for each in alike]
 
-def _violation_of(job: Job) -> tuple[str, str, str]:
+
+def _violation_of(job: Job) -> _Violation:
     return job.project, job.build.digest if job.build else "", job.group

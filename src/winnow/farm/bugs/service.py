@@ -101,6 +101,10 @@ class Triage:
         other._require = require
         return other
 
+    def is_muted_in(self, team: str, job: str) -> bool:
+        sorter = self._log.sorters[team]
+        return bool((bug := sorter.bug_of(job)) and sorter.bug(bug, 0.0).muted)
+
     def of_all(self) -> list["Triage"]:
         return [*map(self.of, self._log.sorters)]
 

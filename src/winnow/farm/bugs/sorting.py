@@ -8,7 +8,8 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
    controller's mistake and its circumstances (`diagnosis/pattern.py`), less any faults that
    replays have shown to be mere helpers (`walking.py`). If the search may have slipped to another
    bug, a second job keeps the failure in sight (`second_search.py`).
-3. A failure that was never minimized joins the results that explain it, once there are two (one,
+3. A failure that has matched a result (`matching.py`) goes with that. Any other that was never
+   minimized joins the results that explain it, once there are two, counting their matches (one,
    for a crash with a stack). If they are of different bugs it stays unsorted. If its trace is
    minimized after all, it goes with that result.
 4. A failure that has been split off stays in the pile that was made for it (`splits.py`).
@@ -58,7 +59,7 @@ class _Member(NamedTuple):
     group: str
     target: str
     invariant: str
-    duplicate_of: str = ""  # only if it has no first guess, by which it could be filed
+    duplicate_of: str = ""  # only if it has matched that job, or has no first guess to go by
 
     @property
     def road(self) -> tuple[str, str | None]:
@@ -90,13 +91,17 @@ class Sorter:
         self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
         self._ended: dict[LookAlikes, list[str]] = defaultdict(list)  # results and duplicates
         self._known_looks: set[tuple[str, str]] = set()  # the targets and signatures of results
+        self._early_matches: dict[str, list[Job]] = defaultdict(list)  # by their unread results
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
 
     def take_job(self, job: Job) -> None:
         if self.states.take_job(job):
             self._summaries.clear()
-        if job.kind != "minimize" or self._members.get(job.job) == (member := _member_of(job)):
+        if job.kind != "minimize":
+            return
+        before, member = self._members.get(job.job), _member_of(job)
+        if before and before._replace(duplicate_of="") == member:
             return
         if job.duplicate_of in self._members and not job.first_guess:  # by an earlier version
             own_pile = self._members[job.duplicate_of].own_pile
@@ -107,6 +112,8 @@ class Sorter:
             self._ended[member.look_alikes].append(job.job)
         if member.failure.shape is None or job.doubt:  # it says nothing of what its trace shows
             self._file([job.job])
+            if job.is_a_match:
+                self._take_match(job)
             return
         self._explanations.take_job(job)
         self._known_looks.add((member.target, member.look_alikes.signature))
@@ -115,6 +122,19 @@ class Sorter:
         self._file([job.job])
         others = self._members if has_new_road else self._ended[member.look_alikes]
         self._file(others, are_unchanged=True)
+        for each in self._early_matches.pop(job.job, ()):
+            self._take_match(each)
+
+    def _take_match(self, job: Job) -> None:
+        result = self._members.get(job.duplicate_of or "")
+        if result is None or result.failure.shape is None:
+            self._early_matches[job.duplicate_of or ""].append(job)
+            return
+        member = self._members[job.job]._replace(duplicate_of=result.failure.job)
+        self._members[job.job] = member
+        self._explanations.take_job(job)
+        self._known_looks.add((member.target, member.look_alikes.signature))
+        self._file(self._ended[member.look_alikes], are_unchanged=True)
 
     def take_packed(self, like: Job, count: int) -> None:
         """Counts so many failures that lie in packs, in place of any earlier count of them.
@@ -211,10 +231,16 @@ class Sorter:
         return {job for job in guessed if self._possible_bugs_of(job) <= bugs}
 
     def results_like(self, job: str) -> list[str]:
-        """The jobs whose results explain this failure, unless its own trace has a result."""
+        """The jobs whose results explain this failure, unless replays of it have shown more."""
         member = self._members[job]
-        is_known = member.trace in self._minimized_by
+        is_known = member.trace in self._minimized_by or member.duplicate_of
         return [] if is_known else self._explanations.of(member.look_alikes, member.traits)
+
+    def is_waited_for(self, job: Job) -> bool:
+        """Whether this search may find a new bug, or sort failures that stay unsorted without."""
+        jobs = self._explanations.of(look_alikes_of(job), job.traits)
+        is_a_witness = job.is_for_a_match or (jobs and not self._explanations.are_enough(jobs))
+        return job.lane == "front" or (job.lane == "sample" and bool(is_a_witness))
 
     def _possible_bugs_of(self, job: str) -> set[str | None]:
         """The bug of a failure, or all that explain it if only their number leaves it unsorted."""
@@ -261,7 +287,8 @@ class Sorter:
     def unsorted_duplicates(self, bug: str) -> list[records.UnsortedDuplicate]:
         """The failures that may be of this bug, though they are not listed under it."""
         explained_by, found = cache(self._bugs_that_explain), []
-        looks = {self._members[it.job].look_alikes for it in self.failures(bug) if it.shape}
+        members = (self._members[each.job] for each in self.failures(bug))
+        looks = {it.look_alikes for it in members if it.failure.shape or it.duplicate_of}
         alike = (self._members[job] for each in looks for job in self._ended[each])
         for member in filter(self._is_unsorted_duplicate, alike):
             if bug in (results := explained_by(member.look_alikes, member.traits)):

@@ -108,6 +108,7 @@ class Coordinator:
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.catalog.on_read.append(self.dispatcher.known_results.take_job)
+        self.dispatcher.known_results.is_muted = self.triage.is_muted_in
         self.dispatcher.scheduler.shares.team_weights = self.team_weights
         self.roster = Roster(storage.ledger)
         self.census = self.dispatcher.scheduler.census

@@ -170,10 +170,8 @@ class Tenure:
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
         census = self._dispatcher.scheduler.census
-        is_listed = partial(self._dispatcher.known_results.is_listed, job)
-        run = (
-            ReplayRun(job, census) if job.replaying else SortingRun(job, limits, census, is_listed)
-        )
+        known = self._dispatcher.known_results
+        run = ReplayRun(job, census) if job.replaying else SortingRun(job, limits, census, known)
         for position, entry in enumerate(entries):
             run.restore([entry])
             # After a Discredited entry the search is built anew, which takes long.

@@ -9,7 +9,7 @@ The id of a packed trace says where it lies, so the farm needs no index of them:
 import asyncio
 import math
 import re
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -103,7 +103,7 @@ class Packs:
 
     async def ids_in(
         self, night: str, classes: Collection[str], first_entry: int = 0
-    ) -> AsyncIterator[str]:
+    ) -> AsyncGenerator[str, None]:
         """Yields the ids of a night's packed traces of these classes that are still kept."""
         log, (counts, _) = self._log_of(night), await read_counts(self._storage.ledger, night)
         await log.refresh()

@@ -145,6 +145,7 @@ class JobProgress(Struct, frozen=True):
     verdict: JobVerdict | None = None
     has_turned_away: bool | None = None
     blame: Accusers | None = None
+    duplicate_of: str | None = None
 
     def applied_to(self, job: Job) -> Job:
         known = {name: value for name, value in asdict(self).items() if value is not None}

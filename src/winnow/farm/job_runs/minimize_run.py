@@ -138,6 +138,11 @@ class MinimizeRun(LoggedRun):
             self.cost_s = plan.start[0].cost_s
         return list(plan.stop)
 
+    def _ask_only_for(self, asks: list[Ask], slots: int, now_s: float) -> None:
+        """Takes the place of a plan, and so holds the search up until the next answer."""
+        self._asks = {False: deque(asks), True: deque()}
+        self._planned, self._answers, self._is_asked_out = (slots, now_s), 0, False
+
     @property
     def _is_giving_way(self) -> bool:
         """A search publishes what it has certified before it gives up its place, since a job with

@@ -310,6 +310,7 @@ class Job(Struct, frozen=True, kw_only=True):
     # that it is listed only if its result is news. See packs/counts.py.
     unpacked_from: str = ""
     is_spot_check: bool = False
+    is_for_a_match: bool = False  # two bugs explain it, and its search gets only a few replays
     submitted_by: str
     submitted_unix_s: float
     started_unix_s: float | None = None
@@ -400,6 +401,14 @@ class Job(Struct, frozen=True, kw_only=True):
     def needs_no_search(self) -> bool:
         """Whether this failure may end without being minimized, if similar ones have been."""
         return self.may_be_duplicate and self.first_guess is not None and self.result is None
+
+    @property
+    def is_a_match(self) -> bool:
+        """Whether replays have shown that it is of the bug of `duplicate_of` (bugs/matching.py).
+
+        It then has the `diagnosis` and the `needed_kinds` of those replays, and no result.
+        """
+        return self.state == "duplicate" and self.diagnosis is not None
 
     @property
     def was_searched(self) -> bool:

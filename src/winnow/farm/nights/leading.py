@@ -449,7 +449,8 @@ class Nights:
             length_s = max(job.night.until_unix_s - job.submitted_unix_s, 1)
             searched = sum(self._searches_s[night_id].values()) / (length_s * its_workers)
             elapsed = (self._storage.ledger.unix_s() - job.submitted_unix_s) / length_s
-            has_new = any(each.lane == "front" for each in failures)
+            sorter = self._triage.of(job.team).sorter
+            has_new = any(map(sorter.is_waited_for, failures))
             shares.append(fuzzing_share(has_new, searched, elapsed, elapsed * length_s * workers))
             shares.append(1 - 1 / max(workers, 2))  # a small farm leaves searches a whole worker
         return min(shares, default=0.0)

@@ -6,7 +6,7 @@ Only the coordinator that looks after the night does this. Once a second it
 2. adds the failures that have passed to the counts of their classes. The others each get a job, as
    if they had come one by one;
 3. saves the counts by compare-and-set, so that no pack counts twice if two coordinators do this;
-4. unpacks the failures that the backlog wants to have minimized.
+4. unpacks the failures that the backlog wants to have minimized, and those that two bugs explain.
 """
 
 import asyncio
@@ -22,11 +22,17 @@ from winnow.diagnosis.record import digest
 from winnow.farm.intake.packs import OTHERS, packed_id
 from winnow.farm.job_runs.pack_run import PackRun
 from winnow.farm.model.jobs import Job
+from winnow.farm.nights.disputes import Disputes
 from winnow.farm.nights.host import NightHost
 from winnow.farm.packs.counts import ClassCount, PackCounts, encode_counts, save_counts
 from winnow.farm.packs.file import Looks, fetch_head, traces_in
 from winnow.farm.records.night_log import PackSaved
-from winnow.farm.scheduling.admission import of_team, places_for_samples, room_for_samples
+from winnow.farm.scheduling.admission import (
+    of_team,
+    places_for_samples,
+    room_for_samples,
+    witnesses_alike,
+)
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.errors import BadInputError
 
@@ -56,6 +62,7 @@ class PackSorting:
         self._unchecked: dict[int, PackSaved] = {}
         self._taken_apart: dict[str, int] = {}  # by pack: how many of its traces have jobs
         self._run: PackRun | None = None
+        self._disputes = Disputes(farm, night)
         self._signatures = {each.looks.signature for each in counts.classes.values()}
         self._size_bytes = sum(_size_of(each.looks) for each in counts.classes.values())
 
@@ -193,8 +200,7 @@ class PackSorting:
         classes = farm.triage.packed.classes_of(self._night.job)
         held = of_team(self._night.team, farm.backlog.held.values())
         workers = farm.dispatcher.scheduler.workers
-        room = places_for_samples(held, workers)
-        may_sample &= room_for_samples(held, workers) > 0
+        room_for_any = room_for_samples(held, workers) * may_sample
         at_hand = {each.like.job: len(self._latest_of(each.like)) for each in classes}
 
         async def unpack(like: Job, is_spot_check: bool) -> None:
@@ -207,11 +213,17 @@ class PackSorting:
                 logger.warning("the trace %s cannot be unpacked yet: %s", asked, error)
                 self._latest_of(like).insert(0, asked)
 
-        wanted = farm.backlog.to_unpack(classes, at_hand, room, may_sample=may_sample)
+        room = places_for_samples(held, workers)
+        witnesses = min(room, witnesses_alike(workers))
+        wanted = farm.backlog.to_unpack(classes, at_hand, witnesses, may_sample=False)
+        if room_for_any and not any(farm.backlog.sorts_others(like) for like, _ in wanted):
+            wanted = farm.backlog.to_unpack(classes, at_hand, room_for_any, may_sample=True)
         await asyncio.gather(*(unpack(*each) for each in wanted))
         if wanted:
             self._has_news = True
             await farm.catalog.refresh()
+        if self._night.is_open:
+            await self._disputes.unpack_some(room - len(wanted))
 
     def _latest_of(self, like: Job) -> list[str]:
         counted = self._counts.classes.get(like.job.partition("-")[2])

@@ -127,10 +127,11 @@ class PackedFailures:
         self._sorter_of(job.team).take_job(job)
 
     def _is_news(self, spot_check: Job) -> bool:
-        if spot_check.state != "done":
+        if not (spot_check.state == "done" or spot_check.is_a_match):
             return False
         kinds = tuple(sorted(spot_check.needed_kinds))
-        result = spot_check.unpacked_from, spot_check.pattern or spot_check.shape, kinds
+        found = spot_check.pattern or spot_check.shape or spot_check.duplicate_of
+        result = spot_check.unpacked_from, found, kinds
         self._results[result] += 1
         return bool(spot_check.doubt) or self._results[result] <= _LISTED_ALIKE
 

@@ -9,9 +9,9 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from functools import cache
 from itertools import filterfalse, islice
 
+from winnow.farm.bugs.explaining import look_alikes_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job, Lane
 from winnow.farm.model.teams import DEFAULT_WEIGHT
 from winnow.farm.scheduling.backlog import (
@@ -40,6 +40,11 @@ FIRST_FEW = 3
 # For every so many workers, each team may have one more sample of a known bug searched at a time,
 # and the farm searches one more of the look-alikes that may be a new bug (see backlog.py).
 WORKERS_FOR_EACH_CHOSEN = 30
+# The same for the failures whose look-alikes stay unsorted without them. Most end within seconds,
+# as matches (bugs/matching.py).
+WORKERS_FOR_EACH_WITNESS, MOST_WITNESSES = 2, 100
+# One witness mostly sorts all its look-alikes, so few of those are searched at a time.
+WORKERS_FOR_EACH_ALIKE = 100
 
 
 class Peers:
@@ -140,7 +145,7 @@ def admit(
 
 
 def admit_duplicates(
-    samples: Iterable[Job],
+    samples: Collection[Job],
     left_out: Iterable[Job],
     held: Collection[Job],
     workers: int,
@@ -163,9 +168,17 @@ def admit_duplicates(
                 rooms[job.team] -= 1
                 admitted[job.job] = lane
 
-    has_room = cache(lambda team: room_for_samples(of_team(team, held), workers))
-    due = (job for job in samples if has_room(job.team) or sorts_others(job))
-    fill_lane("sample", due, places_for_samples)
+    going = (job for job in held if job.lane == "sample" and not job.is_for_a_match)
+    alike = Counter(look_alikes_of(job) for job in going if job.is_active)
+    witnesses = [
+        job
+        for job in samples
+        if job.is_for_a_match or alike[look_alikes_of(job)] < witnesses_alike(workers)
+        if sorts_others(job)
+    ]
+    fill_lane("sample", witnesses, places_for_samples)
+    if not admitted:
+        fill_lane("sample", samples, room_for_samples)
     fill_lane("probing", unchecked, room_for_checks)
     return admitted
 
@@ -183,15 +196,20 @@ def room_for_samples(held: Collection[Job], workers: int) -> int:
     in_front = sum(job.lane == "front" and is_young(job) for job in held)
     if in_front >= max(workers // WORKERS_FOR_EACH_JOB, FIRST_FEW):
         return 0
-    return places_for_samples(held, workers)
+    going = sum(job.lane == "sample" for job in held if job.is_active)
+    return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
 
 
 def places_for_samples(held: Collection[Job], workers: int) -> int:
-    """The same for the second results of known bugs. They wait for no possible new bug, since those
-    keep coming all night, and each such result sorts all of its look-alikes.
+    """The same for the second witnesses of known bugs. They wait for no possible new bug, since
+    those keep coming all night, and each such witness sorts all of its look-alikes.
     """
     going = sum(job.lane == "sample" for job in held if job.is_active)
-    return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
+    return max(min(1 + workers // WORKERS_FOR_EACH_WITNESS, MOST_WITNESSES) - going, 0)
+
+
+def witnesses_alike(workers: int) -> int:
+    return 1 + workers // WORKERS_FOR_EACH_ALIKE
 
 
 def room_for_checks(held: Collection[Job], workers: int) -> int:

@@ -56,6 +56,9 @@ MOST_SAMPLES, _FAILURES_FOR_A_SAMPLE = 2300, 400
 # After so many searches of look-alikes, further samples are spot checks (packs/counts.py).
 LISTED_SAMPLES = 30
 _UNPACK_AT_ONCE = 8
+# Of the look-alikes that two bugs explain, so many get a job (nights/disputes.py), for so many
+# replays. Any more would fill the ledger in a flood.
+MOST_DISPUTED, REPLAYS_FOR_A_MATCH = 1000, 40
 
 Key = TypeVar("Key")
 
@@ -125,6 +128,8 @@ class _Pile:
     searched: dict[str, Traits] = field(default_factory=dict)  # by job
     searched_traits: Counter[Traits] = field(default_factory=Counter)
     results_s: dict[str, float] = field(default_factory=dict)  # the cost of each result, by job
+    matches: set[str] = field(default_factory=set)  # the jobs that have matched a known result
+    disputed: set[str] = field(default_factory=set)  # the jobs that were made only to match one
     fruitless: set[str] = field(default_factory=set)  # searched in front, with no result so far
     is_excused: bool = False  # a search has put one down to skipped time, or to a pause
 
@@ -132,9 +137,9 @@ class _Pile:
     def tries_left(self) -> int:
         """How many more of these similar failures may be minimized at once, as a possible new bug.
 
-        There are TRIES_IN_FRONT tries to begin with, and each minimized result earns one more.
+        There are TRIES_IN_FRONT tries to begin with, and each result or match earns one more.
         """
-        return TRIES_IN_FRONT + len(self.results_s) - len(self.fruitless)
+        return TRIES_IN_FRONT + len(self.results_s) + len(self.matches) - len(self.fruitless)
 
     @property
     def attention(self) -> tuple[int, int]:
@@ -192,6 +197,7 @@ class Backlog:
         self._with_a_result: set[tuple[str, str]] = set()  # builds' digests and groups
         self._guessed: dict[str, _Pile] = {}  # by job, while its first diagnosis is unchecked
         self._explanations = Explanations()
+        self._pattern_of: dict[str, str | None] = {}  # by the job of each explaining result
         self._spot_checked: Counter[tuple[LookAlikes, Traits | None]] = Counter()  # by their needs
         # By target and then by bug, so that a common bug does not outweigh all the others.
         self._needed_kinds: dict[str, dict[str, tuple[str, ...]]] = defaultdict(dict)
@@ -236,15 +242,21 @@ class Backlog:
         if job.state == "done" and not job.doubt:
             self._with_a_result.add((key.build, job.group))
         pile.is_excused |= job.is_by_skipping or job.freeze == "blamed"
-        if job.was_searched:
+        if job.is_for_a_match:
+            pile.disputed.add(job.job)
+        elif job.was_searched:
             pile.note_search(job.job, traits)
             self._searched[job.group].add(job.job)
-        if job.is_spot_check and job.state == "done" and self._repeats_enough_results(job):
+        is_told = job.state == "done" or job.is_a_match
+        if job.is_spot_check and is_told and self._repeats_enough_results(job):
             pass  # to remember thousands of these would only make every question slower
         elif self._explanations.take_job(job):
             pile.fruitless.discard(job.job)
-            pile.results_s[job.job] = job.worker_s
-        elif job.state in ("done", "cancelled") and job.first_guess:
+            if job.is_a_match:  # its cost says nothing of what a search takes
+                pile.matches.add(job.job)
+            else:
+                pile.results_s[job.job], self._pattern_of[job.job] = job.worker_s, job.pattern
+        elif (is_told or job.state == "cancelled") and job.first_guess:
             pile.fruitless.discard(job.job)  # it explains no other, and yet was not in vain
         elif job.lane == "front" or (job.unpacked_from and not job.first_guess):
             pile.fruitless.add(job.job)
@@ -454,15 +466,29 @@ class Backlog:
         replays. Any other spot check is given up after that many.
         """
         key, has_had_its_turn = look_alikes_of(job), job.replays > REPLAYS_IN_A_TURN
+        if job.is_for_a_match:
+            return job.needs_no_search and job.replays > REPLAYS_FOR_A_MATCH
         if not job.needs_no_search or not self.explanation_of(job):
             return job.needs_no_search and job.lane == "sample" and has_had_its_turn
         if self._lacks_a_second_result(key, job.traits) and not has_had_its_turn:
             return False
-        return job.worker_s > _PATIENCE * fmean(self._piles[key].results_s.values())
+        costs_s = self._piles[key].results_s.values()
+        return job.worker_s > _PATIENCE * fmean(costs_s) if costs_s else has_had_its_turn
 
     def sorts_others(self, job: Job) -> bool:
-        """Whether failures like this one would be counted under their bug once it has a result."""
-        return self._lacks_a_second_result(look_alikes_of(job), job.traits)
+        """Whether this failure, or others like it, stay unsorted unless it is searched."""
+        return job.is_for_a_match or self._lacks_a_second_result(look_alikes_of(job), job.traits)
+
+    def is_worth_a_match(self, like: Job) -> bool:
+        """Whether results of two patterns explain such failures, and one more may get a job."""
+        key = look_alikes_of(like)
+        patterns = {*map(self._pattern_of.get, self._explanations.of(key, like.traits))}
+        return len(patterns) > 1 and len(self._piles[key].disputed) < MOST_DISPUTED
+
+    def waiting_for_a_match(self, night: Job) -> int:
+        lines = (alike for pile in self._with_waiting.values() for alike in pile.waiting.values())
+        waiting = (job for alike in lines for job in alike.values() if not job.set_aside)
+        return sum(job.is_for_a_match and job.part_of == night.job for job in waiting)
 
     def _lacks_a_second_result(self, key: LookAlikes, traits: Traits) -> bool:
         """Whether a result explains such failures, but too few do to count them under its bug."""

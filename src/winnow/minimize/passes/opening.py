@@ -10,6 +10,7 @@ from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes.guessing import detour, first_guesses
 from winnow.minimize.passes.inputs import cuts
+from winnow.minimize.passes.known import like_known_results
 from winnow.minimize.passes.own_words import bodies
 from winnow.minimize.passes.steadying import with_last_input_aimed, with_late_messages
 from winnow.minimize.passes.stronger import strong_openings
@@ -34,6 +35,7 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     chance, is_dear = 0.3 / (1 + bench.evidence.judged / 4), bench.effort.are_starts_dear
     written, recorded = _in_own_words(bench, whole), first_guesses(bench, whole)
     overlapped = bench.candidates.overlapped
+    yield from (Proposal(each, 0.5, tries=1) for each in like_known_results(bench, whole))
     # Beside a store, the recorded order of messages seldom comes about again in a shorter trace.
     is_by_chance = is_dear or bool(bench.outline.rewrites)
     first, second = (written, recorded) if is_by_chance else (recorded, written[:1])

@@ -1,0 +1,66 @@
+# Sorting failures by a few replays
+
+**The problem.** Six minutes on 600 workers listed Kestrel's ten bugs as 25 entries, and left 24% of the failures unsorted. Small farms left 60 to 72%. [Four designs](what-real-nights-showed.md) had missed the aims of 1.25 entries a bug and 5%.
+
+## What the failures showed
+
+We fuzzed Kestrel and Heron with all bugs on, on 6 to 20 switches, and kept 372 and 157 failures. They are labelled by the controllers' own notes, which are wrong now and then. We searched 74 of them up to the start of the certificate, and kept every replay's outcome.
+
+- **First guesses sort well.** Among the first 190 of Kestrel, 2 of 19 signatures held two labels. Heron's worst held an eighth of its failures, half of `cached-trees` and half of `late-sweep`.
+- **The unsorted were waiting for searches.** A signature needs two results, at 30 to 300 worker-seconds each, and searches lost their share after 7 to 15% of the night.
+- **A spare entry makes failures unsorted.** On 600 workers, 338 of about 400 loops were unsorted, beside three spare entries of loops. One result of another entry that explains a failure is enough for that.
+- **A search knows the bug long before it ends.** `tenth-move` had its ten inputs after 7 s of 54, and `damping-expiry` its five after 8 s of 25. The certificate comes on top.
+
+## The experiments
+
+| Experiment | Outcome |
+|---|---|
+| Take a result's inputs out of the failing trace, and see whether that cures it | Not built. Without the changes to what is hurt, every trace is cured. And a long replay that misses says little |
+| Ask whether one result's cure also cures another | Not built, beyond [the walk](entries-by-experiment.md#a-walk). Leaving out any input cures a minimal result. To put off the last change cures both `lost-update` and `takeover-gap` |
+| **Keep only a result's inputs of the failing trace** | Built, as a *match* (`bugs/matching.py`) |
+| See whether a part of a result fails too | Built for loops and leaks. For stale routes it would join `damping-expiry` to `lost-update` |
+
+A match needs a part of the trace with just the kinds of input that a known result has, which shows that result's pattern on two machines, and which the search does not suspect of a slip.
+The earlier *repeats* asked much the same, and saved a quarter of the replays. They waited for the search to get there. Now its first replays are aimed: for each kind, they keep the inputs that are nearest to what is hurt, at the recorded pace.
+
+We aimed each bug's plainest trigger at up to 16 failures of each bug with the same harm, once:
+
+| | Failures | Matched by that one replay | Matched with another bug than its label |
+|---|---|---|---|
+| Kestrel | 99 | 52 | 0 |
+| Heron | 29 | 6 | 1, whose whole search had also ended at that bug |
+
+The others match later, once the search has cut them down, or get a result. Heron logs nothing about hosts, so the search more often suspects a slip.
+
+A crash with no stack is never matched. Its entry goes by its inputs in words, which a replay's answer does not have.
+
+## What follows from cheap sorting
+
+- A match counts as a witness for its look-alikes, as a result does.
+- **A failure that two bugs explain is matched by itself,** up to 1,000 of one signature, for 40 replays each (`nights/disputes.py`). [A majority](bugs/duplicates-were-filed-by-a-majority.md) still files nothing. With more replays these would found spare entries, as every late search tends to.
+- Witnesses may have half as many places as there are workers, where they had a thirtieth. With a fifth, a simulated flood on 16 workers sorted 114 of 735.
+- Fuzzing keeps 30% while anything waits to be sorted, until the searches have had two worker-hours. A long night still fuzzes for four fifths of its time.
+
+## Entries
+
+`diagnosis/kinship.py` joins a result to an entry of the same build. Two of its rules rest on the search's own replays: the same inputs were needed, or a part of the result already makes the loop.
+**The third compares descriptions once more:** the controller logged the same two steps about what is hurt. We kept it since two of six spare patterns in Kestrel's searches fit it, and no other rule. A join never leads to a muted bug.
+
+We did not join by inclusion, for the old reason: a controller with several bugs in its failover has just such pairs. **So no rule of the patterns could be deleted,** and a bug that does two sorts of harm still has two entries.
+Gannet is meant to be the blind test of this, but its table of bugs was read while these rules were made.
+
+## Nights
+
+`python -m bench.nightly`, each once, on a loaded machine whose five cores also ran the stores and coordinators. Results are labelled by builds with one bug on.
+
+| | Aim | Kestrel, 7 minutes, seed 74101 |
+|---|---|---|
+| Failures; results; matches | | 152; 5; 2 |
+| Bugs listed, of those that were hit | all | **4 of at least 9** |
+| Entries; mixed | 1.25 a bug; none | 4; 0 |
+| Unsorted | under 5% | **75%** |
+| Worker-seconds of a match; of a result | | 3 and 6; 29 to 166 |
+| Results that verify, are of their recordings' bugs, and pass on the correct build | all | 5 of 5 |
+
+**On so small a farm, matches change nothing.** The night had 2,100 worker-seconds, and the first result of each bug takes 30 to 170 or more. Four first searches were still open at its end, after 130 replays each, though three of them were down to two or three inputs.
+That night was made before failures that two bugs explain were matched.
