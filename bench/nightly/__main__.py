@@ -17,6 +17,7 @@ import secrets
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -96,7 +97,7 @@ def _run(
     return replace(record, report=report, filled_s=filled_s)
 
 
-def _judge(judge: Judge, night: NightRecord, sample: int) -> None:
+def _judge(judge: Judge, night: NightRecord, sample: int, save: Callable[[], object]) -> None:
     """Each entry's smallest result comes first, and says which bug to try first for the others."""
 
     def judge_all(jobs: list[tuple[Job, Listed]], rounds: int) -> None:
@@ -106,6 +107,7 @@ def _judge(judge: Judge, night: NightRecord, sample: int) -> None:
         with ThreadPoolExecutor(max(_LEAST_THREADS, night.workers)) as pool:
             bugs = list(pool.map(lambda each: bug_of(*each), jobs))
         night.truth.update(zip((job.job for job, _ in jobs), bugs, strict=True))
+        save()
 
     results = [(job, entry) for entry in night.entries for job in entry.results]
     judge_all([(job, entry) for job, entry in results if job.job == entry.bug.job], rounds=3)
@@ -113,6 +115,7 @@ def _judge(judge: Judge, night: NightRecord, sample: int) -> None:
     with ThreadPoolExecutor(max(_LEAST_THREADS, night.workers)) as pool:
         audits = pool.map(lambda it: judge.audit(it[0], night.truth[it[0].job]), results)
         night.flaws.update(zip((job.job for job, _ in results), audits, strict=True))
+    save()
     unexamined = [(job, it) for it in night.listed for job in it.jobs if job.state == "duplicate"]
     for entry in night.listed:
         unexamined += [(like, entry) for like, count in entry.packed for _ in range(count)]
@@ -166,12 +169,15 @@ def main() -> None:
             return replace(target, name=f"{target.name}-{name}")
 
         night = _run(client, subject, build([*subject.bugs]), wanted)
-        (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
+
+        def save() -> None:
+            (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
+
+        save()
         print("The night is over. Checking its list.", file=sys.stderr, flush=True)
         if subject.bugs:
             judge = Judge(client, {bug: build([bug]) for bug in subject.bugs}, build([]))
-            _judge(judge, night, wanted.sample)
-        (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
+            _judge(judge, night, wanted.sample, save)
         if wanted.keep_traces:
             _keep_traces(client, night, wanted.folder)
     print(*the_list(night), "", *the_table(night), sep="\n")

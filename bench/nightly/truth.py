@@ -6,6 +6,8 @@ import sys
 import tempfile
 import time
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +20,9 @@ from winnow.farm.client import Client
 from winnow.farm.model.jobs import Job
 from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
+
+# A large farm tries several builds at once, though the first may make the others needless.
+_WORKERS_FOR_EACH_BUILD = 40
 
 
 def build_with(subject: Subject, bugs: list[str], folder: Path) -> Target:
@@ -35,6 +40,7 @@ class Judge:
 
     def __init__(self, client: Client, builds: Mapping[str, Target], correct: Target) -> None:
         self._client = client
+        self._at_once = 1 + client.farm().workers // _WORKERS_FOR_EACH_BUILD
         self._builds = {bug: client.store_build(each, "replays") for bug, each in builds.items()}
         self._correct = client.store_build(correct, "replays")
 
@@ -45,9 +51,16 @@ class Judge:
         One trace may set off two bugs, such as a race and, a second later, a timer's bug. So a
         replay does not count if its diagnosis contradicts the job's.
         """
-        for bug in [likely, likely, *(each for each in self._builds if each != likely)] * rounds:
-            if bug in self._builds and self._fails(job, self._builds[bug]):
-                return bug
+        others = [each for each in self._builds if each != likely]
+        for _ in range(rounds):
+            tries = range(2 if likely in self._builds else 0)
+            if any(self._fails(job, self._builds[likely]) for _ in tries):
+                return likely
+            with ThreadPoolExecutor(self._at_once) as threads:
+                failing = threads.map(lambda bug: self._fails(job, self._builds[bug]), others)
+                if bug := next(compress(others, failing), None):
+                    threads.shutdown(cancel_futures=True)
+                    return bug
         return UNKNOWN
 
     def one_of(self, packed: Job) -> Job:

@@ -23,7 +23,7 @@ TONIGHT, TOMORROW = Build("v1", "1" * 16), Build("v2", "2" * 16)
 
 
 def result(job: str, found: Diagnosis, inputs: int = 3, **fields: Any) -> Job:
-    usual = {"pattern": pattern_of(found), "needed_kinds": ("link-down",) * inputs}
+    usual: dict[str, Any] = {"pattern": pattern_of(found), "needed_kinds": ("link-down",) * inputs}
     usual |= {"build": TONIGHT, "first_guess": found}
     return failure(job, f"{inputs} inputs", diagnosis=found, **usual | fields)
 
