@@ -35,7 +35,7 @@ class Hit(NamedTuple):
     is_ruled_out: bool  # by a second search
 
 
-class Match(NamedTuple):
+class ResultMatch(NamedTuple):
     known: KnownResult
     part: Subsequence
     hits: list[Hit]  # each of another witness
@@ -69,13 +69,15 @@ class FailingParts:
 
     def matches(
         self, known: Mapping[tuple[str, ...], Iterable[KnownResult]], kinds: Mapping[int, str]
-    ) -> Iterator[Match]:
+    ) -> Iterator[ResultMatch]:
         """Those that are confirmed, or worth another replay. `kinds` has that of each input."""
         for part, hits in self._hits.items():
             for result in known.get(tuple(sorted(kinds[each] for each in part.inputs)), ()):
                 counted = (each for each in hits if not each.is_ruled_out)
                 alike = [it for it in counted if pattern_of(it.diagnosis) == result.own_pattern]
-                match = Match(result, part, [*{each.witness: each for each in alike}.values()])
+                match = ResultMatch(
+                    result, part, [*{each.witness: each for each in alike}.values()]
+                )
                 in_vain = self._in_vain[part] + len(hits) - len(alike)
                 if alike and (match.is_confirmed or in_vain < _MOST_MISSES):
                     yield match

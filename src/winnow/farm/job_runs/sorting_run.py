@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.pattern import pattern_of_result, usual_diagnosis
 from winnow.diagnosis.record import difference
 from winnow.farm.bugs.known_results import KnownResults
-from winnow.farm.bugs.matching import FailingParts, Match
+from winnow.farm.bugs.matching import FailingParts, ResultMatch
 from winnow.farm.bugs.second_search import as_it_counts_in
 from winnow.farm.bugs.walking import ResultWalk
 from winnow.farm.job_runs.base import JobProgress
@@ -42,7 +42,7 @@ class SortingRun(MinimizeRun):
         self._known = known
         self._parts = FailingParts()
         self._played: dict[int, Subsequence] = {}  # the search's running replays, by number
-        self._match: Match | None = None  # the search waits while that is not confirmed
+        self._match: ResultMatch | None = None  # the search waits while that is not confirmed
         self._walk: ResultWalk | None = None
         self._step_limit_s = _STEP_LIMIT_S
         self._steps: dict[int, Subsequence] = {}  # those that are running, by their numbers
@@ -205,7 +205,7 @@ class SortingRun(MinimizeRun):
         return replace(progress, state="running") if self._is_walking else progress
 
 
-def _as_a_duplicate(progress: JobProgress, match: Match, trace: str) -> JobProgress:
+def _as_a_duplicate(progress: JobProgress, match: ResultMatch, trace: str) -> JobProgress:
     known = match.known
     reason = (
         f"{counted(len(known.trigger), 'input')} of its trace, like those of the result of job "
