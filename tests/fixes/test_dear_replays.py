@@ -12,9 +12,15 @@ from msgspec.structs import replace
 from tests.fixes.scripted import DOWN, UP, build, record
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import Pace, check_build
-from winnow.fixes.neighbourhood import after_a_round, in_shared_starts, with_many_delays
+from winnow.fixes.neighbourhood import (
+    after_a_round,
+    in_shared_starts,
+    neighbours_of,
+    with_many_delays,
+)
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.fixes.reports import FixReport
+from winnow.replay import playing as playing_module
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
@@ -58,6 +64,20 @@ def test_a_glance_sees_only_the_first_seconds_and_says_so(
     short, whole = replayer.glancing().attempt(), replayer.attempt()
     assert (short.outcome, short.is_a_glance) == (at_a_glance, True)
     assert (whole.outcome, whole.is_a_glance) == (in_full, False)
+
+
+def test_each_round_of_a_long_ending_still_watches_all_of_grace(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(glance, "_LEAST_REAL_S", 0.0)
+    monkeypatch.setattr(playing_module, "_LONGEST_REAL_ENDING_OF_A_ROUND_S", 1e-9)
+    trace = read_trace(record(build(tmp_path / "old", "crash()", grace=60), DOWN))
+    late = "lambda: len(changed_at) == 1 and crash()"  # the undoing of its round would save it
+    new = build(tmp_path / "new", f"asyncio.get_running_loop().call_later(50, {late})", grace=60)
+    repeated = replace(Replayer(trace).whole_plan(), repeat=2)
+    longer = neighbours_of(repeated)["with 600 s more at its end"].plan
+    replayers = (Replayer(playing(trace, each), load_target(new)) for each in (repeated, longer))
+    assert [each.attempt().outcome for each in replayers] == ["missed", "reproduced"]
 
 
 def test_each_round_of_a_shared_start_has_its_own_delay(flap: Trace, tmp_path: Path) -> None:

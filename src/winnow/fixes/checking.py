@@ -344,7 +344,7 @@ class BugCheck:
         if delays := self._delays_tried():
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
         if any(it.is_a_glance or each.delays > 1 for each in self._others for it in each.of_new):
-            yield "so may one that has both moved to other timing and put its harm off"
+            yield "so may one that only a related run shows, if it is late or needs a fresh start"
         if longest_s := max(map(_ending_survived_s, self._trials)):
             longest = f"{self._result.name} with {longest_s:,.0f} s more at its end"
             yield f"so may a later timer, since the longest run that it survives is the {longest}"

@@ -19,7 +19,7 @@ from winnow.testbed.judgement import Facts, judge
 from winnow.testbed.outside_files import unfrozen_files, why_later_code
 from winnow.testbed.probing import Prober
 from winnow.testbed.processes.installs import local_supplies
-from winnow.testbed.settling.glance import GLANCE_S, Glance
+from winnow.testbed.settling.glance import LONG_GRACE_S, Glance
 from winnow.testbed.settling.patience import (
     after_any_loading,
     after_any_outage,
@@ -288,7 +288,7 @@ class Run:
 
     def _glance(self, is_last: bool) -> Glance | None:
         testbed = self.testbed
-        if testbed.target.check.grace_s <= 2 * GLANCE_S:
+        if testbed.target.check.grace_s <= LONG_GRACE_S:
             return None
         if testbed.options.may_glance:
             return Glance(testbed.poller, self._is_sought)

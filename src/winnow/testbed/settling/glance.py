@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from winnow.testbed.system.poller import Poller
 from winnow.trace.violation import Violation
 
-GLANCE_S = 3.0
+_GLANCE_S = 3.0
+LONG_GRACE_S = 2 * _GLANCE_S  # a shorter one is always watched in full
 _LEAST_REAL_S = 0.4
 
 
@@ -27,7 +28,7 @@ class Glance:
 
     def has_seen_enough(self, watched_s: float, violation: Violation | None = None) -> bool:
         """`watched_s` is for how long the network has been sound, or has had this violation."""
-        is_over = watched_s >= GLANCE_S and self.poller.real_s >= self._real_until_s
+        is_over = watched_s >= _GLANCE_S and self.poller.real_s >= self._real_until_s
         is_enough = is_over and (violation is None or self.is_sought(violation))
         self.has_cut |= is_enough
         return is_enough
