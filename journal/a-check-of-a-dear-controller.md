@@ -21,7 +21,7 @@ So 145 replays cost 2,000 s, and their starts alone nearly all that the aim allo
 | Most replays of both builds only *glance* at 3 s, of a sound network or of the sought violation | 14 s becomes 6 | The two of a pair stay alike, so the bound of 1 in 128 holds. Anything amiss in a glance of the new build, or too few hits in the old one's, has the trace replayed in full. Each trace is watched in full once, and the result seven times more |
 | Up to 20 delays share a start | 57 delays cost 165 s, and not 330 with glances alone | The old build must first show that its bug comes after an undone round. If not, each delay gets a fresh start |
 | A replay in real time lends its core while one is idle | the seven take 70 s beside the others, and not 130 s of all cores | A starved replay never counted |
-| Four cores hurry the check, as 14 workers did | no core waits for the first replay | The rules are the same |
+| Four cores hurry such a check, as 14 workers did | no core waits for the first replay | The rules are the same |
 
 A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is over 6 s. Starts are shared only if one takes 2 s, and never on a farm. So a controller that is cheap to run is checked as before.
 

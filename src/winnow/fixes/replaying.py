@@ -26,6 +26,7 @@ from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import most_rounds_of
+from winnow.testbed.settling.glance import LONG_GRACE_S
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -36,8 +37,8 @@ from winnow.trace.violation import Violation
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
 _LOOK_AT_CORES_S = 0.1
-# A replay in real time with so long a `grace` lends its core out, while this much of one is idle.
-_LONG_SLEEP_S, _IDLE_TO_LEND = 6.0, 0.7
+# A replay in real time with a long `grace` lends its core out, while this much of one is idle.
+_IDLE_TO_LEND = 0.7
 
 # Stands for a replay that was left out or stopped, since it was needless or the time was up.
 UNMADE = Attempt("inconclusive", "", reason="it was not made", has_run=False)
@@ -238,7 +239,7 @@ class LocalReplays:
 
 def _mostly_sleeps(order: ReplayOrder) -> bool:
     is_real_time = order.real_time and isinstance(order.trace, FailingTrace)
-    return is_real_time and order.trace.cover.header.target.check.grace_s >= _LONG_SLEEP_S
+    return is_real_time and order.trace.cover.header.target.check.grace_s > LONG_GRACE_S
 
 
 def side_by_side(

@@ -28,7 +28,7 @@ from winnow.trace.violation import Violation
 
 MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
-# Beside a long `grace`, a neighbour's ending gets only this, or `grace`, in each round but its last.
+# Beside a long `grace`, a neighbour's ending gets only this or `grace` in each round but its last.
 _LONGEST_REAL_ENDING_OF_A_ROUND_S = 5.0
 _MOST_PASSED = 6  # each costs a whole `grace`
 

@@ -89,7 +89,7 @@ def bisect(
     traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0, to_run_here=True)
     recorded = traces.found[0].cover.header.target
     site = fixes.replays_here(jobs, deadline_s)
-    pace = Pace(is_hurried=fixes.has_cores_to_hurry(site))
+    pace = Pace(is_hurried=fixes.is_worth_hurrying(site, recorded))
 
     def check(build: Target) -> FixReport:
         left_s = deadline_s - time.monotonic()

@@ -1,7 +1,6 @@
 """`winnow fixed`, which checks a fix, and the code that `regress` and `bisect` share with it."""
 
 import math
-import os
 import signal
 import time
 from collections.abc import Iterator
@@ -31,8 +30,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_WORKERS_TO_HURRY = 14  # the pairs of a dependable result can then all run at once
-_CORES_TO_HURRY = 4  # here a hit stops the other replays, so few are wasted
+_WORKERS_TO_HURRY = 14  # or cores: the pairs of a dependable result can then all run at once
+_CORES_TO_HURRY_LONG_REPLAYS = 4
 _TELL_EVERY_S = 3.0
 
 BugArgument = Annotated[
@@ -131,7 +130,7 @@ def fixed(
     else:
         install_by(deadline_s, comparable_build(recorded, judged), recorded)
         site = LocalReplays(jobs, lambda *_: progress.count(1), deadline_s)
-        is_hurried = has_cores_to_hurry(site)
+        is_hurried = is_worth_hurrying(site, recorded)
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
@@ -160,8 +159,12 @@ class _Progress:
             note(f"{now_s - self._began_s:4.0f} s: {self._ended} of at least {total} replays")
 
 
-def has_cores_to_hurry(site: "ReplaySite") -> bool:
-    return min(site.at_once, len(os.sched_getaffinity(0))) >= _CORES_TO_HURRY
+def is_worth_hurrying(site: "ReplaySite", recorded: Target) -> bool:
+    """A few cores would otherwise wait for the first replay, which matters if that is long."""
+    from winnow.testbed.settling.glance import LONG_GRACE_S
+
+    is_long = recorded.check.grace_s > LONG_GRACE_S
+    return site.at_once >= (_CORES_TO_HURRY_LONG_REPLAYS if is_long else _WORKERS_TO_HURRY)
 
 
 def deadline_after(max_seconds: float | None) -> float:
