@@ -64,6 +64,12 @@ nftables and the old iptables are read. Rules that only log, and the chains of t
 
 On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of CPU, and the one after a link failure 5,608 in 1.2 s. That is one run on a loaded machine. Before the repeated probing was paced, a fuzzing run there took 344 s where the model's took 98 s; that was not measured again.
 
+## IPv6
+
+The walk, the evidence and the comparison of violations all know a host by its IPv4 address. So IPv6 is a kind of traffic: the checker follows a marked IPv4 frame, and only the probe that stands for it is of IPv6. That took no change to the trace, and a host with only IPv6 is the price.
+
+A host was first the peer address of its port, as with IPv4. Both bgpd and ospf6d then went on announcing a host that had moved, at the first such input of two runs, though the kernel's route was gone. Few real routers have such addresses, so a host now shares a /127 with its port.
+
 ## What surprised us
 
 - A test named "correct by a rule" had `ip rule add lookup 7` with a default route in that table. Real packets showed a loop, since the rule also catches the router's own host.

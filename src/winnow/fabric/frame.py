@@ -12,7 +12,7 @@ from msgspec import Struct
 from winnow.fabric.openflow import fields
 from winnow.fabric.openflow.fields import VLAN_DEI, VLAN_PCP, VLAN_TPID, VLAN_VID, Field
 from winnow.fabric.openflow.wire import cached_if_short
-from winnow.trace.targets.reach import PLAIN_TRAFFIC
+from winnow.trace.targets.reach import PLAIN_TRAFFIC, is_of_ipv6
 
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
@@ -175,7 +175,10 @@ def parse_frame(data: bytes) -> Frame:
 def ipv4_frame(
     source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str = PLAIN_TRAFFIC
 ) -> Frame:
-    """Builds the frame that one host sends another: a minimal UDP datagram, TCP SYN or ping."""
+    """Builds the frame that one host sends another: a minimal UDP datagram, TCP SYN or ping.
+
+    One with DSCP 1 stands for a packet of IPv6, which only the routers' probes really send.
+    """
     # The checker needs one for each pair of hosts, and to parse each would take longer than this.
     headers = _headers_without_addresses(traffic)
     for field, address in zip(_ADDRESSES, (source_mac, source_ip, mac, ip), strict=True):
@@ -190,14 +193,14 @@ def _headers_without_addresses(traffic: str) -> int:
 
 def _ipv4_bytes(source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str) -> bytes:
     protocol, segment = _segment(traffic, source_ip + ip)
-    start = pack("!BBHIBB", 0x45, 0, 20 + len(segment), 0, 64, protocol)
+    start = pack("!BBHIBB", 0x45, 4 * is_of_ipv6(traffic), 20 + len(segment), 0, 64, protocol)
     packet = start + _checksum(start + source_ip + ip) + source_ip + ip + segment
     return mac + source_mac + fields.ETHERTYPE_IPV4.to_bytes(2) + packet
 
 
 def _segment(traffic: str, addresses: bytes) -> tuple[int, bytes]:
     size_bytes = _MIN_FRAME_BYTES - ETHERNET_HEADER_BYTES - 20
-    name, _, port = traffic.partition(":")
+    name, _, port = traffic.replace("6:", ":").partition(":")
     if name == "udp":  # UDP allows a checksum of zero, so none is computed
         udp = pack("!HHH", _SOURCE_PORT, int(port), size_bytes)
         return fields.PROTO_UDP, udp.ljust(size_bytes, b"\0")

@@ -9,7 +9,7 @@ each, so a frame is followed along the worst:
 A router's routes only explain a loss. They never decide whether there is one.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from ipaddress import IPv4Address
 from itertools import permutations
@@ -23,7 +23,7 @@ from winnow.fabric.device import Effects, Forwarding, Rule
 from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
 from winnow.fabric.openflow.actions import OUTPUT, Action, Instructions
-from winnow.fabric.openflow.fields import ETH_DST, IPV4_DST
+from winnow.fabric.openflow.fields import ETH_DST, IP_DSCP, IPV4_DST, IPV6_DST
 from winnow.fabric.openflow.match import Match
 from winnow.fabric.wiring import Place
 from winnow.trace.targets.reach import ReachRule
@@ -39,14 +39,21 @@ class KernelRoute(NamedTuple):
     prefix_bits: int
     metric: int
     ports: tuple[int, ...]  # none if it discards what it matches, or leads into another device
+    address_bytes: int = 4
 
     @property
     def mask(self) -> int:
-        return -1 << 32 - self.prefix_bits & IPV4_DST.ones
+        bits = 8 * self.address_bytes
+        return -1 << bits - self.prefix_bits & (1 << bits) - 1
+
+    def covers(self, address: bytes) -> bool:
+        is_alike = len(address) == self.address_bytes
+        return is_alike and int.from_bytes(address) & self.mask == self.prefix
 
     def as_rule(self) -> Rule:
         """The entry that would do the same in a switch, for evidence and for users' invariants."""
-        match = Match(IPV4_DST.write(0, self.prefix), IPV4_DST.write(0, self.mask), b"")
+        field = IPV4_DST if self.address_bytes == 4 else IPV6_DST
+        match = Match(field.write(0, self.prefix), field.write(0, self.mask), b"")
         outputs = tuple(Action(OUTPUT, port) for port in self.ports)
         actions = Instructions(None, outputs, False, (), None, None, self.ports, (), b"")
         return Rule(0, self.prefix_bits, match, actions)
@@ -68,7 +75,9 @@ class RoutedNetwork(Network):
     read_routes: Callable[[int], list[KernelRoute]]
     forward: Callable[[int, int, Frame], list[Copies]]  # the ways in which a frame's flows go
 
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, topology: Topology, ipv6: Mapping[str, bytes] | None = None) -> None:
+        """`ipv6` has each host's address of that kind, by its other one, if any is needed."""
+        self.ipv6 = ipv6 or {}
         self._routes: dict[int, list[KernelRoute]] = {}  # of each router, the preferred first
         self._ways: dict[int, dict[Arrival, list[Copies]]] = {it: {} for it in topology.switches}
         self._worst: dict[Arrival, tuple[_Fate, Copies]] = {}
@@ -131,8 +140,14 @@ class RoutedNetwork(Network):
         return self._routes[switch]
 
     def route_for(self, switch: int, frame: Frame) -> KernelRoute | None:
-        address = IPV4_DST.read(frame.headers)
-        return next((it for it in self.routes_of(switch) if address & it.mask == it.prefix), None)
+        address = self.destination_of(frame)
+        return next((each for each in self.routes_of(switch) if each.covers(address)), None)
+
+    def destination_of(self, frame: Frame) -> bytes:
+        """The address that its probe has, which may be of IPv6."""
+        if IP_DSCP.read(frame.headers):
+            return self.ipv6[addressee_of(frame)]
+        return IPV4_DST.read(frame.headers).to_bytes(4)
 
     def _ways_of(self, arrival: Arrival) -> list[Copies]:
         """A loss is not remembered, since a change to a neighbour may end it."""

@@ -73,6 +73,10 @@ class LabImport:
             self._left_out["all but the address and routes, since Winnow plays the hosts"] = hosts
         if lacking := sorted({*hosts} - {each.name for each in topology.lab.hosts}):
             self.to_mend.append(without_addresses(lacking))
+        with_ipv6 = [each.name for each in topology.lab.hosts if each.ipv6]
+        self._traffic = ["udp:9", "udp6:9"] if hosts and with_ipv6 == hosts else ["udp:9"]
+        if with_ipv6 and with_ipv6 != hosts:
+            self._left_out["IPv6, which is judged only if all hosts have it"] = with_ipv6
         if len(hosts) < 2:
             self.to_mend.append("the lab has no two hosts whose packets could be judged (add them)")
         if not self._routers:
@@ -106,6 +110,7 @@ class LabImport:
                 f"grace = {self._grace_s}  # the seconds that the routers may take to recover",
                 f"startup = {self._grace_s + 120}",
                 'invariants = ["crash", "exception", "loop", "blackhole"]  # and "isolation"?',
+                f"traffic = {_value(self._traffic)}",
                 'reach = [{ expect = "reach" }]  # every host must reach every other\n',
                 "[fuzz]\nweights = { host-move = 0 }  # each host belongs to its port's subnet\n",
                 *(f"[[process]]\n{_table(each)}" for each in processes),

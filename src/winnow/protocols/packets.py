@@ -13,10 +13,11 @@ HIGHEST_TTL = 255
 
 _VLAN_TAGS = (b"\x81\x00", b"\x88\xa8")
 _FRAGMENT = 44  # IPv6's number for that header
-_CHECKSUM_AT = {IPPROTO_TCP: 16, IPPROTO_UDP: 6}
+_CHECKSUM_AT = {IPPROTO_TCP: 16, IPPROTO_UDP: 6, IPPROTO_ICMPV6: 2}
 _TCP = struct.Struct("!HHIIBBH2xH")
 _END_OF_OPTIONS, _PADDING = 0, 1
 _SOLICITATION, _ADVERTISEMENT = b"\x87", b"\x88"
+_SOLICITED_AND_OVERRIDING = b"\x60\0\0\0"
 
 
 def contents_at(frame: bytes) -> int:
@@ -74,6 +75,12 @@ class Packet(NamedTuple):
         """The headers of an answer from the next hop."""
         head = self.head[6:12] + self.head[:6] + self.head[12:]
         return self.as_new()._replace(head=head, source=self.dest, dest=self.source)
+
+
+def ipv6_frame(head: bytes, protocol: int, source: bytes, dest: bytes, payload: bytes) -> bytes:
+    """`head` is an Ethernet header with its VLAN tags, but without its ethertype."""
+    header = b"\x60" + bytes(5) + bytes([protocol, HIGHEST_TTL])
+    return Packet(head + IPV6, header, protocol, source, dest, b"").frame_with(payload)
 
 
 def packet_in(frame: bytes) -> Packet | None:
@@ -142,8 +149,23 @@ class Discovery(NamedTuple):
     address: bytes  # that it asks or answers for
 
 
-def arp_sender_in(frame: bytes) -> tuple[bytes, bytes]:
-    """The MAC and IP addresses that a message of ARP gives for its sender."""
+def solicitation(head: bytes, source: bytes, wanted: bytes) -> bytes:
+    """Asks who has an IPv6 address. `head` is as for `ipv6_frame`, with any addressee."""
+    group = b"\xff\x02" + bytes(9) + b"\x01\xff" + wanted[-3:]
+    message = _SOLICITATION + bytes(7) + wanted + b"\x01\x01" + head[6:12]
+    return ipv6_frame(b"\x33\x33" + group[-4:] + head[6:], IPPROTO_ICMPV6, source, group, message)
+
+
+def advertisement(question: Packet, mac: bytes, address: bytes) -> bytes:
+    message = _ADVERTISEMENT + bytes(3) + _SOLICITED_AND_OVERRIDING + address + b"\x02\x01" + mac
+    head = question.head[6:12] + mac + question.head[12:-2]
+    return ipv6_frame(head, IPPROTO_ICMPV6, address, question.source, message)
+
+
+def sender_in(frame: bytes) -> tuple[bytes, bytes]:
+    """The MAC and IP addresses of the sender of a message of ARP or neighbour discovery."""
+    if packet := packet_in(frame):
+        return frame[6:12], packet.source
     message = frame[contents_at(frame) :]
     return message[8:14], message[14:18]
 

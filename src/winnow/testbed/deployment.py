@@ -80,6 +80,8 @@ class Deployment:
         target, options, resources = self.target, self.options, self.resources
         if target.openflow.own_switches and self.topology.switches:
             raise BadInputError("this target brings its own switches (use --topology none)")
+        if not target.routers and target.judges_ipv6(self.topology.reach):
+            raise BadInputError("only routers are judged by IPv6 (take udp6 and tcp6 out)")
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.layout = layout = Layout(target, self.topology.switches)

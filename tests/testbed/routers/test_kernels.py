@@ -347,6 +347,34 @@ def test_a_rate_limit_that_is_too_slow_to_wait_for_is_not_blamed(tmp_path: Path)
         run(tmp_path, text.replace("[check]", 'ready.log = "^set"\n[check]'), {"do": "settle"})
 
 
+ROUTE6 = (
+    'ip -6 route add default via fe80::57:ff:fe{{ "%02x" % links[0].neighbour }}:1'
+    " dev {{ links[0].interface }}"
+)
+
+
+@pytest.mark.parametrize(
+    ("fault", "traffic", "kind"),
+    [
+        ("true", "", None),
+        ("ip -6 route del default", "6:", "no-entry"),
+        ("ip -6 rule add ipproto tcp dport 22 prohibit", "tcp6:22", "not-forwarded"),
+        ("echo 0 > /proc/sys/net/ipv6/conf/all/forwarding", "6:", "not-forwarded"),
+        ("ip -6 addr flush scope global; ip -6 route flush dev eth2", "6:", "loop"),
+    ],
+)
+def test_ipv6_is_judged_by_its_own_packets(
+    tmp_path: Path, fault: str, traffic: str, kind: str | None
+) -> None:
+    check = f'{REACH}\ntraffic = ["udp:9", "udp6:9", "tcp6:22"]'
+    flap = ({"do": f"link-{how}", "a": 1, "b": 2} for how in ("down", "up"))
+    lines = *flap, {"do": "settle"}, shell(2, fault)
+    summary = run(tmp_path, TARGET % (f"{ROUTE}; {ROUTE6}", check), *lines)
+    witness = summary.violation and summary.violation.witnesses[0]
+    assert (witness and witness.kind, summary.unjudged) == (kind, "")
+    assert not witness or traffic in witness.text or kind == "loop"
+
+
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:
     script = f"{TUNNEL}; ip route add default via 192.0.2.{{{{ 3 - switch }}}} table 7; "
     violation = run(

@@ -88,6 +88,26 @@ def test_a_wrong_gateway_or_route_of_a_lab_is_a_blackhole(
     assert violation and violation.invariant == "blackhole"
 
 
+@pytest.mark.parametrize(("gateway", "kind"), [("1", None), ("9", "no-gateway")])
+def test_a_lab_whose_hosts_have_ipv6_is_judged_by_that_too(
+    tmp_path: Path, gateway: str, kind: str | None
+) -> None:
+    of_a = f"[ip -6 addr add 2001:a::2/64 dev eth1, ip -6 route add default via 2001:a::{gateway}, "
+    text = STATIC.replace("a: {exec: [", f"a: {{exec: {of_a}")
+    text = text.replace("labels: {", 'labels: {ipv6: "2001:b::2/64", ')
+    more = {
+        "east.sh": "ip a add 2001:a::1/64 dev swp2; ip r add 2001:b::/64 via fe80::2 dev swp1",
+        "west.sh": "ip a add 2001:b::1/64 dev e1-2; ip r add 2001:a::/64 via fe80::1 dev e1-1",
+    }
+    more["east.sh"] += "; ip a add fe80::1/64 dev swp1"
+    more["west.sh"] += "; ip a add fe80::2/64 dev e1-1"
+    imported(tmp_path, text, {name: f"{SETUPS[name]}\n{more[name]}" for name in SETUPS})
+    summary = run_lab(tmp_path, *REBOOT, SETTLE)
+    witness = summary.violation and summary.violation.witnesses[0]
+    assert (bool(witness), summary.unjudged) == (bool(kind), "")
+    assert not witness or ("(udp6:9) from a to b" in witness.text and witness.kind == kind)
+
+
 def test_a_labs_failure_is_told_with_its_names_and_its_kernels_routes(tmp_path: Path) -> None:
     imported(tmp_path, STATIC, SETUPS)
     (path := tmp_path / "target.toml").write_text(path.read_text().replace("= 420", "= 2"))

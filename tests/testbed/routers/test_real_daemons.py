@@ -90,6 +90,7 @@ def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
     ("name", "label"),
     [
         ("frr/ospf", "OSPF Update router 100.127.0.1"),
+        ("frr/ospf6", "OSPF Update router 100.127.0.1"),
         ("frr/isis", "IS-IS LSP 0000.0000.0001.00-00"),
         ("frr/unnumbered", "BGP UPDATE"),
         ("frr/evpn", "BGP UPDATE"),
@@ -99,7 +100,7 @@ def test_an_invariant_that_needs_all_routers_is_run(tmp_path: Path) -> None:
 def test_a_shipped_fabric_routes_round_a_failed_link_by_each_protocol(
     tmp_path: Path, name: str, label: str
 ) -> None:
-    held = {"from": 3, "channel": "bgp" if "BGP" in label else name.partition("/")[2]}
+    held = {"from": 3, "channel": "bgp" if "BGP" in label else name.partition("/")[2][:4]}
     hold, settle = {"do": "hold", **held}, SETTLE | {"after": held}
     down = {"do": "link-down", "a": 1, "b": 2}
     trace = run(tmp_path, TARGETS / f"{name}.toml", "ring:3,hosts=3", hold, down, settle)

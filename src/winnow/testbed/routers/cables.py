@@ -19,15 +19,19 @@ from collections.abc import Callable, Iterable, Iterator
 from socket import IPPROTO_ICMP, IPPROTO_ICMPV6, inet_aton
 from threading import RLock
 
-from winnow.fabric.frame import Frame, arp_reply, parse_frame
-from winnow.fabric.wiring import Place, Wiring
+from winnow.fabric.frame import arp_reply, parse_frame
+from winnow.fabric.routing import RoutedNetwork
+from winnow.fabric.wiring import Place
 from winnow.protocols.packets import (
     Discovery,
     Packet,
-    arp_sender_in,
+    advertisement,
+    contents_at,
     discovery_in,
     packet_at,
     packet_in,
+    sender_in,
+    solicitation,
 )
 from winnow.testbed.routers.plan import MANAGEMENT, RouterPlan, mac_of
 from winnow.testbed.routers.tap import Tap
@@ -36,11 +40,12 @@ from winnow.testbed.system.poller import Poller
 # A probe ends with its serial number and a mark. Both add up to zero, so no checksum changes.
 _MARK = b"Wnnw\x3a\x1a"
 PROBE_END = bytes(4) + _MARK
-PROBE_BYTES = 46 + len(PROBE_END)  # from its IP header on
+_PROBE_BYTES = 46 + len(PROBE_END)  # from its IP header on
+_IPV6_PROBE_BYTES = _PROBE_BYTES + 20
 
 _MOST_QUESTIONS = 256  # that are kept for one port
 _MOST_ROUNDS_OF_A_QUESTION = 32  # it crosses one link in each, and so does its answer
-_ICMP_QUOTE_AT = 28
+_ICMP_QUOTE_AT, _ICMPV6_QUOTE_AT = 28, 48
 _LOST_FRAMES = (
     "Winnow has lost frames that the routers sent, since they came too fast or a router had "
     "switched a port's offloads on"
@@ -55,9 +60,15 @@ class Cables:
     on_frame: Callable[[Place, bytes, Packet | None], None]
 
     def __init__(
-        self, tap: Tap, wiring: Wiring, poller: Poller, plans: Iterable[RouterPlan], is_lab: bool
+        self,
+        tap: Tap,
+        network: RoutedNetwork,
+        poller: Poller,
+        plans: Iterable[RouterPlan],
+        is_lab: bool,
     ) -> None:
-        self._tap, self._wiring, self._poller, self._is_lab = tap, wiring, poller, is_lab
+        self._tap, self._poller, self._is_lab = tap, poller, is_lab
+        self._wiring, self._ipv6 = network.wiring, network.ipv6
         self._managed = {  # each port of the management network, by its address
             inet_aton(each.management_address): (each.switch, MANAGEMENT.port)
             for each in plans
@@ -120,7 +131,7 @@ class Cables:
 
     def _take(self, frames: Iterator[tuple[Place, bytes]]) -> None:
         for place, frame in frames:
-            if frame.endswith(_MARK) and packet_at(frame, max(len(frame) - PROBE_BYTES, 0)):
+            if frame.endswith(_MARK) and probe_in(frame):
                 self._catch(place, frame)
             elif discovery := discovery_in(frame, packet := packet_in(frame)):
                 self._discover(place, frame, discovery)
@@ -132,7 +143,7 @@ class Cables:
             owner = self._managed.get(discovery.address)
             if owner and (reply := arp_reply(parse_frame(frame), mac_of(owner), discovery.address)):
                 self.hand_to(place, reply.original)
-        elif discovery.is_question and arp_sender_in(frame) in self._askers:
+        elif discovery.is_question and sender_in(frame) in self._askers:
             if self._is_lab:  # a bridge has flooded it, and only there may the gateway lie beyond
                 self._cross_anyway(place, frame)
         elif far_end := self.far_end(place):
@@ -142,35 +153,44 @@ class Cables:
                 self._questions[place][discovery.address] = frame
             self.hand_to(far_end, frame)
         elif answer := self._answer_of_the_host(place, frame):
-            self.hand_to(place, answer.original)
+            self.hand_to(place, answer)
         elif discovery.is_question:
             self.have_asked_in_vain.add(place[0])
         elif (place, discovery.address) in self._unanswered and not frame[0] & 1:  # no broadcast
             self._unanswered.remove((place, discovery.address))
-            self._answer, _ = arp_sender_in(frame)
+            self._answer, _ = sender_in(frame)
             if not self._is_asking:
                 self._late_probe = self._late_probe or _LATE_ANSWER.format(place[0])
 
     def resolve(self, place: Place, address: bytes) -> bytes | None:
-        """Has the host at this port ask by ARP, and returns the MAC address of the first answer."""
-        question = self._wiring.question_of(self._wiring.host_at[place], address)
+        """Has the host at this port ask for an address, and returns the MAC of the first answer."""
+        host = self._wiring.host_at[place]
+        question = self._wiring.question_of(host, address[:4]).original
+        if len(address) > 4:
+            head = question[: contents_at(question) - 2]
+            question = solicitation(head, self._ipv6[host.ip], address)
         with self.lock:
             self._take(self._tap.frames())
             self._unanswered.add((place, address))
-            self._askers.add(arp_sender_in(question.original))
+            self._askers.add(sender_in(question))
             self._answer, self._is_asking = None, True
-            self._tap.send(place, question.original)
+            self._tap.send(place, question)
             self._take(self._tap.frames())
             if not self._answer:
                 self._await_the_kernels(_MOST_ROUNDS_OF_A_QUESTION if self._is_lab else 3)
             self._is_asking = False
             return self._answer
 
-    def _answer_of_the_host(self, place: Place, question: bytes) -> Frame | None:
+    def _answer_of_the_host(self, place: Place, question: bytes) -> bytes | None:
         host = self._wiring.host_at.get(place)
         if host is None:
             return None
-        return self._wiring.answer_of(host, parse_frame(question).in_vlan(host.vlan))
+        if packet := packet_in(question):
+            own, mac = self._ipv6.get(host.ip, b""), bytes.fromhex(host.mac.replace(":", ""))
+            is_asked = discovery_in(question, packet) == Discovery(True, own)
+            return advertisement(packet, mac, own) if is_asked else None
+        answer = self._wiring.answer_of(host, parse_frame(question).in_vlan(host.vlan))
+        return answer.original if answer else None
 
     def announce(self, place: Place) -> None:
         """Has the host at this port, if there is one, send a gratuitous ARP."""
@@ -239,12 +259,21 @@ def _is_management(place: Place) -> bool:
     return place[1] == MANAGEMENT.port
 
 
+def probe_in(frame: bytes) -> Packet | None:
+    """The packet with which the frame ends, if that has a probe's size."""
+    for size_bytes, address_bytes in ((_PROBE_BYTES, 4), (_IPV6_PROBE_BYTES, 16)):
+        packet = packet_at(frame, max(len(frame) - size_bytes, 0))
+        if packet and len(packet.source) == address_bytes and packet.payload.endswith(_MARK):
+            return packet
+    return None
+
+
 def _only_quotes_a_probe(frame: bytes) -> bool:
     """Whether it is an ICMP error, which may itself be in a tunnel."""
-    if len(frame) <= PROBE_BYTES + _ICMP_QUOTE_AT:
+    if len(frame) <= _PROBE_BYTES + _ICMP_QUOTE_AT:
         return False
-    quoting = packet_at(frame, max(len(frame) - PROBE_BYTES - _ICMP_QUOTE_AT, 0))
+    sizes = _PROBE_BYTES + _ICMP_QUOTE_AT, _IPV6_PROBE_BYTES + _ICMPV6_QUOTE_AT
     return any(
-        it and it.protocol in (IPPROTO_ICMP, IPPROTO_ICMPV6) and len(it.payload) > PROBE_BYTES
-        for it in (packet_in(frame), quoting)
+        it and it.protocol in (IPPROTO_ICMP, IPPROTO_ICMPV6) and len(it.payload) > _PROBE_BYTES
+        for it in (packet_in(frame), *(packet_at(frame, max(len(frame) - it, 0)) for it in sizes))
     )

@@ -53,12 +53,14 @@ class RouterKernel:
         self,
         plan: RouterPlan,
         layout: Layout,
+        ipv6: Mapping[str, bytes],
         tap: Tap,
         namespaces: Namespaces,
         resources: ExitStack,
     ) -> None:
         """Makes the router's interfaces, with no carrier and no hosts yet."""
         self.plan, self._tap, self._namespaces = plan, tap, namespaces
+        self._ipv6 = ipv6
         self._has_own_addresses = plan.switch in layout.nodes
         self._management = layout.management_of(plan.switch) if plan.management_address else ""
         self._ends = [*plan.ends, MANAGEMENT] if self._management else plan.ends
@@ -136,10 +138,18 @@ class RouterKernel:
         for ones, others, exists in () if self._has_own_addresses else changes:
             for port, host in sorted(ones.items() - others.items()):
                 netlink.set_peer(self._near, _FIRST_INDEX + port, self.plan.router_id, host, exists)
+                if self._ipv6:
+                    self._set_ipv6_host(port, self._ipv6[host], exists)
         arrivals = sorted(port for port, _ in hosts.items() - before.items())
         for port in arrivals:
             self.forget_neighbours(port)
         return arrivals
+
+    def _set_ipv6_host(self, port: int, host: bytes, exists: bool) -> None:
+        """It has a /127 with its port, since FRR never forgets an IPv6 address that has a peer."""
+        only_with_a_carrier = {f"ipv6/conf/eth{port}/ignore_routes_with_linkdown": "1"}
+        self._namespaces.change_settings(self.inside.number, only_with_a_carrier)
+        netlink.set_ipv6_address(self._near, _FIRST_INDEX + port, host[:-1] + b"\0", 127, exists)
 
     def reboot(self) -> None:
         """Gives the router a new namespace, so that nothing is left of what its processes have
@@ -204,13 +214,14 @@ class RouterKernel:
         master = own and self._interfaces.get(own.master)
         return master is not None and master.kind == "bridge"
 
-    def gateways(self, port: int) -> list[bytes]:
+    def gateways(self, port: int, address_bytes: int) -> list[bytes]:
         """The addresses that a host at this port may have for its gateway: those of the port, and
         of devices such as its bridge. Only if there are none, it may have one of another port.
         """
         own = _FIRST_INDEX + port
         others = {netlink.LOOPBACK_INDEX, *(_FIRST_INDEX + it for it in self._carriers)} - {own}
-        usable = sorted(it for it in self._addresses if len(it[1]) == 4 and it[1][0] != 127)
+        usable = sorted(it for it in self._addresses if len(it[1]) == address_bytes)
+        usable = [each for each in usable if not ip_address(each[1]).is_loopback]
         near = [it for it in usable if it[0] not in others] or usable
         return [*dict.fromkeys(it[1] for it in sorted(near, key=lambda it: it[0] != own))]
 
@@ -241,11 +252,17 @@ class RouterKernel:
         return has_a_bridge or any(it.hops and it.covers(address) for it in self._routes)
 
     def routes(self) -> list[KernelRoute]:
-        """Those for IPv4 in the main table."""
+        """Those of the main table. IPv6 is left out unless the hosts have it."""
         return [
-            KernelRoute(int.from_bytes(it.prefix), it.prefix_bits, it.metric, self._ports_of(it))
+            KernelRoute(
+                int.from_bytes(it.prefix),
+                it.prefix_bits,
+                it.metric,
+                self._ports_of(it),
+                len(it.prefix),
+            )
             for it in self._routes
-            if it.table == kernel_tables.MAIN_TABLE and len(it.prefix) == 4
+            if it.table == kernel_tables.MAIN_TABLE and (self._ipv6 or len(it.prefix) == 4)
         ]
 
     def _ports_of(self, route: TableRoute) -> tuple[int, ...]:

@@ -9,7 +9,7 @@ The routers of a lab keep their interfaces' names, and give themselves their add
 """
 
 import re
-from ipaddress import IPv4Address, IPv4Network
+from ipaddress import IPv4Address, IPv4Network, IPv6Address
 from typing import NamedTuple
 
 from winnow.trace.errors import BadInputError
@@ -92,6 +92,20 @@ def plan_routers(topology: Topology, layout: Layout) -> dict[int, RouterPlan]:
     for plan in plans.values():
         _require_usable_ports(plan)
     return plans
+
+
+def ipv6_addresses(topology: Topology, layout: Layout) -> dict[str, bytes]:
+    """Each host's, by its IPv4 address. There are none unless they are judged."""
+    if not layout.target.judges_ipv6(topology.reach):
+        return {}
+    if not layout.nodes:
+        numbers = {each.ip: int(IPv4Address(each.ip)) for each in topology.hosts}
+        return {ip: (IPv6Address("fd57::1") + (it << 16)).packed for ip, it in numbers.items()}
+    given = {each.name: each.ipv6 for each in (topology.lab or Lab()).hosts}
+    if lacking := [each.name for each in topology.hosts if not given[each.name]]:
+        remedy = "give each a label such as `ipv6: 2001:db8::2/64`"
+        raise BadInputError(f"the lab gives no IPv6 address to {listing(lacking)} ({remedy})")
+    return {each.ip: IPv6Address(given[each.name]).packed for each in topology.hosts}
 
 
 def _addresses_of(link: Link) -> tuple[str, str]:

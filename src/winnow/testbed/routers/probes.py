@@ -18,7 +18,8 @@ proves nothing. A limit of another kind, such as tc's, shows only when a lost pr
 
 from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import lru_cache, partial
-from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton
+from ipaddress import ip_address
+from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton, inet_ntoa
 from time import sleep, thread_time
 from typing import TypeVar
 
@@ -26,8 +27,8 @@ from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
 from winnow.fabric.routing import Copies, RoutedNetwork, addressee_of
 from winnow.fabric.wiring import Place
-from winnow.protocols.packets import Packet, contents_at, packet_at, packet_in
-from winnow.testbed.routers.cables import PROBE_BYTES, PROBE_END, Cables
+from winnow.protocols.packets import Packet, contents_at, ipv6_frame, packet_in
+from winnow.testbed.routers.cables import PROBE_END, Cables, probe_in
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.trace.topologies.topology import LabHost
 
@@ -53,7 +54,7 @@ class Probes:
         self._network, self._wiring = network, network.wiring
         # For each frame that did not come out, what sends its lost probe or question again.
         self._lost: dict[Arrival, Callable[[], object]] = {}
-        self._gateways: dict[tuple[Place, str | None], bytes | None] = {}
+        self._gateways: dict[tuple[Place, bytes | None, int], bytes | None] = {}
         self._revision = -1
         self.is_paced, self._needed_s = False, 0.0
         # At which revision of the network, by router and by whether the frame must be blocked.
@@ -78,7 +79,10 @@ class Probes:
                 self._lost[*entry, frame] = partial(self._ask_anew, entry, frame)
                 return [()]
             packet = _outermost(mac + probe[6:])
-            probe = packet.as_new().frame_with(packet.payload + PROBE_END)
+            probe = packet.as_new().frame_with(payload := packet.payload + PROBE_END)
+            if len(dest := self._network.destination_of(frame)) > 4:
+                source = self._network.ipv6[inet_ntoa(packet.source)]
+                probe = ipv6_frame(packet.head[:-2], packet.protocol, source, dest, payload)
         addresses, began_s = {_outermost(probe).dest}, thread_time()
         ways: dict[tuple[tuple[int, bytes], ...], None] = {}
         for flow in range(_MOST_FLOWS):
@@ -137,7 +141,7 @@ class Probes:
 
     def _period_s(self, switch: int, frame: Frame) -> float:
         kernel = self._kernels[switch]
-        if not kernel.may_forward(inet_aton(addressee_of(frame))):
+        if not kernel.may_forward(self._network.destination_of(frame)):
             return 0.0
         if switch not in self._periods_s:
             self._periods_s[switch] = kernel.rate_limits_period_s()
@@ -156,27 +160,32 @@ class Probes:
         mac, next_hop = frame.original[:6], self._next_hop(place, frame)
         is_on_link = any(_mac_of(it.mac) == mac for it in self._wiring.hosts.values())
         if (own := self._lab_hosts.get(self._wiring.host_at[place].name)) and own.routes:
-            is_on_link = next_hop == addressee_of(frame)
+            is_on_link = next_hop == self._network.destination_of(frame)
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
             self._network.without_gateway.discard(place)
             return mac
-        if (key := (place, next_hop)) not in self._gateways:
+        if (
+            key := (place, next_hop, len(self._network.destination_of(frame)))
+        ) not in self._gateways:
             ask = partial(self._ask_anew, place, frame)
             self._gateways[key] = ask() or self._after_rests(place[0], frame, ask)
         ignored = self._network.without_gateway
         (ignored.discard if self._gateways[key] else ignored.add)(place)
         return self._gateways[key]
 
-    def _next_hop(self, place: Place, frame: Frame) -> str | None:
+    def _next_hop(self, place: Place, frame: Frame) -> bytes | None:
         """Only a host of a lab may know that."""
         own = self._lab_hosts.get(self._wiring.host_at[place].name)
-        return own.next_hop(addressee_of(frame)) if own else None
+        next_hop = own and own.next_hop(str(ip_address(self._network.destination_of(frame))))
+        return ip_address(next_hop).packed if next_hop else None
 
     def _ask_anew(self, place: Place, frame: Frame) -> bytes | None:
         kernel, resolve = self._kernels[place[0]], partial(self._cables.resolve, place)
         if next_hop := self._next_hop(place, frame):
-            return resolve(inet_aton(next_hop))
-        if mac := next(filter(None, map(resolve, kernel.gateways(place[1]))), None):
+            return resolve(next_hop)
+        address_bytes = len(self._network.destination_of(frame))
+        mac = next(filter(None, map(resolve, kernel.gateways(place[1], address_bytes))), None)
+        if mac or address_bytes > 4:
             return mac
         with kernel.as_if_in_the_hosts_subnet(place[1]) as was_strict:
             return resolve(inet_aton(kernel.plan.router_id)) if was_strict else None
@@ -187,8 +196,10 @@ class Probes:
         if not (host and host.ip == addressee_of(frame)):
             return False
         packet = _outermost(copy)
-        is_bare = len(packet.header + packet.payload) == PROBE_BYTES
-        return not (is_bare and copy[:6] == _mac_of(host.mac) and packet.dest == inet_aton(host.ip))
+        is_its_own = copy[:6] == _mac_of(host.mac) and packet.dest == self._network.destination_of(
+            frame
+        )
+        return not (is_its_own and packet == probe_in(copy))
 
 
 def _mac_of(written: str) -> bytes:
@@ -197,7 +208,7 @@ def _mac_of(written: str) -> bytes:
 
 @lru_cache(maxsize=256)
 def _outermost(probe: bytes) -> Packet:
-    packet = packet_in(probe) or packet_at(probe, len(probe) - PROBE_BYTES)
+    packet = packet_in(probe) or probe_in(probe)
     assert packet
     return packet
 
@@ -214,7 +225,7 @@ def _as_flow(probe: bytes, flow: int) -> bytes:
 @lru_cache(maxsize=4096)
 def _as_new(copy: bytes) -> bytes:
     """Undoes what differs between flows and from hop to hop, so that a loop repeats the frame."""
-    inner = packet_at(copy, len(copy) - PROBE_BYTES)
+    inner = probe_in(copy)
     assert inner
     copy = _from_port(inner.as_new(), _FIRST_SOURCE_PORT)
     if len(inner.head) == contents_at(copy):

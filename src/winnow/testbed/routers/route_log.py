@@ -7,7 +7,7 @@ So a trace keeps them beside the daemons' lines, and a report shows when each ca
 """
 
 from collections.abc import Iterable, Iterator
-from ipaddress import IPv4Address
+from ipaddress import ip_address
 
 from winnow.fabric.routing import KernelRoute
 from winnow.testbed.routers.plan import RouterPlan
@@ -19,8 +19,8 @@ MOST_LOGGED_ROUTERS = 32
 
 
 class RouteLog:
-    def __init__(self, topology: Topology) -> None:
-        self._hosts = [int(IPv4Address(each.ip)) for each in topology.hosts]
+    def __init__(self, topology: Topology, ipv6: Iterable[bytes]) -> None:
+        self._hosts = [*(ip_address(each.ip).packed for each in topology.hosts), *ipv6]
         self._known: dict[int, dict[str, str]] = {switch: {} for switch in topology.switches}
 
     def changes(self, plan: RouterPlan, routes: Iterable[KernelRoute]) -> Iterator[str]:
@@ -28,9 +28,10 @@ class RouteLog:
         interfaces = {end.port: end.interface for end in plan.ends}
         before, now = self._known[plan.switch], dict[str, str]()
         for route in sorted(routes, key=lambda each: each.metric):
-            if any(host & route.mask == route.prefix for host in self._hosts):
+            if any(map(route.covers, self._hosts)):
                 ways = listing(map(interfaces.get, route.ports)) if route.ports else "no port"
-                now.setdefault(f"{IPv4Address(route.prefix)}/{route.prefix_bits}", f"by {ways}")
+                prefix = str(ip_address(route.prefix.to_bytes(route.address_bytes)))
+                now.setdefault(f"{prefix}/{route.prefix_bits}", f"by {ways}")
         self._known[plan.switch] = now
         for prefix, way in (dict.fromkeys(before, "is gone") | now).items():
             if way != before.get(prefix):

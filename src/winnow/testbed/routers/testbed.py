@@ -19,7 +19,7 @@ from winnow.testbed.processes.process import Process
 from winnow.testbed.routers.cables import Cables
 from winnow.testbed.routers.kernel import RouterKernel
 from winnow.testbed.routers.kernel_tables import neighbour_overflows
-from winnow.testbed.routers.plan import MANAGEMENT, fill_in_files, plan_routers
+from winnow.testbed.routers.plan import MANAGEMENT, fill_in_files, ipv6_addresses, plan_routers
 from winnow.testbed.routers.probes import Probes
 from winnow.testbed.routers.route_log import MOST_LOGGED_ROUTERS, RouteLog
 from winnow.testbed.routers.streams import Stream
@@ -58,7 +58,11 @@ class RouterTestbed(Testbed):
     wiring: RouterWiring
 
     def __post_init__(self) -> None:
-        plans = plan_routers(self.topology, Layout(self.target, self.topology.switches))
+        layout = Layout(self.target, self.topology.switches)
+        plans, self._ipv6 = (
+            plan_routers(self.topology, layout),
+            ipv6_addresses(self.topology, layout),
+        )
         self._plans = {switch: plans[switch] for switch in self.topology.switches}
         self._beside = {number: it for number, it in plans.items() if number not in self._plans}
         self._kernels: dict[int, RouterKernel] = {}
@@ -68,7 +72,7 @@ class RouterTestbed(Testbed):
         self._severed: dict[Place, list[Stream]] = {}  # by each port of a link that is down
         self._raised: set[Place] = set()  # ports that may have sent ARP before they had a carrier
         self._macs: dict[Place, bytes] = {}
-        self._route_log = RouteLog(self.topology)
+        self._route_log = RouteLog(self.topology, self._ipv6.values())
         self._probed_anew_at_s = 0.0
         self._limited: tuple[int, int | None] = -1, None  # a revision, and the router found then
         super().__post_init__()
@@ -84,7 +88,7 @@ class RouterTestbed(Testbed):
                 (folder / name).write_text(text, encoding="utf-8")
 
     def _make_network(self) -> RoutedNetwork:
-        return RoutedNetwork(self.topology)
+        return RoutedNetwork(self.topology, self._ipv6)
 
     def _make_wiring(self) -> RouterWiring:
         namespaces, resources = self.namespaces, self.resources
@@ -108,13 +112,13 @@ class RouterTestbed(Testbed):
             self._outside = outside.make_special(AF_NETLINK, NETLINK_ROUTE)
             self._overflows = neighbour_overflows(resources.enter_context(self._outside))
             for switch, plan in plans.items():
-                kernel = RouterKernel(plan, self.layout, tap, namespaces, resources)
+                kernel = RouterKernel(plan, self.layout, self._ipv6, tap, namespaces, resources)
                 self._kernels[switch] = kernel
                 self.poller.watch(kernel.news.fileno(), partial(self._read_news, switch))
                 resources.callback(self._forget_news, switch)
         except OSError as error:
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
-        self._cables = Cables(tap, self.network.wiring, self.poller, plans.values(), bool(lab))
+        self._cables = Cables(tap, self.network, self.poller, plans.values(), bool(lab))
         self.network.read_routes = lambda switch: self._kernels[switch].routes()
         self._probes = Probes(self._cables, self._kernels, self.network, lab.hosts if lab else ())
         self.network.forward = self._probes.forward

@@ -11,6 +11,7 @@ import fcntl
 import os
 import socket
 import struct
+from contextlib import suppress
 from math import inf
 from typing import NamedTuple
 
@@ -145,6 +146,17 @@ def set_peer(kernel: socket.socket, index: int, own: str, peer: str, exists: boo
         ask(kernel, _NEW_ADDRESS, ACKNOWLEDGE | CREATE, body)
     else:
         ask(kernel, _DELETE_ADDRESS, ACKNOWLEDGE, body)
+
+
+def set_ipv6_address(
+    kernel: socket.socket, index: int, own: bytes, bits: int, exists: bool
+) -> None:
+    body = struct.pack("=BB2xI", socket.AF_INET6, bits, index) + attribute(_LOCAL_ADDRESS, own)
+    if exists:
+        ask(kernel, _NEW_ADDRESS, ACKNOWLEDGE | CREATE, body)
+    else:
+        with suppress(OSError):  # it has gone already if the router has shut the interface
+            ask(kernel, _DELETE_ADDRESS, ACKNOWLEDGE, body)
 
 
 def set_mac_address(kernel: socket.socket, index: int, mac: bytes) -> None:

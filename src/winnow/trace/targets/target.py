@@ -2,6 +2,7 @@
 files that this names. target_file.py reads one.
 """
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Struct, UnsetType, field
@@ -26,7 +27,7 @@ from winnow.trace.targets.processes import (
     ProcessSpec,
     RoutersSpec,
 )
-from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
+from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule, is_of_ipv6
 
 # In the order in which they are reported, when several are violated at once.
 DEFAULT_INVARIANTS = ("crash", "exception", "one-master", "loop", "isolation", "blackhole")
@@ -245,6 +246,11 @@ class Target(Settings, frozen=True):
     def nodes(self) -> dict[str, NodeSpec]:
         """The routers of a lab, by name."""
         return self.routers.nodes if self.routers else {}
+
+    def judges_ipv6(self, topologys_rules: Iterable[ReachRule]) -> bool:
+        of_inputs = (rule for each in self.inputs for rule in each.reach)
+        named = (each.traffic for each in (*self.check.reach, *of_inputs, *topologys_rules))
+        return any(map(is_of_ipv6, (*self.check.traffic, *named)))
 
     @property
     def filed_under(self) -> str:

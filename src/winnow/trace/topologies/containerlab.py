@@ -9,8 +9,8 @@ second is read from the `ip` commands under the host's `exec`. Labels can decide
 import logging
 import re
 from collections import Counter
-from contextlib import suppress
-from ipaddress import IPv4Address, IPv4Interface, IPv4Network
+from ipaddress import ip_address, ip_interface, ip_network
+from itertools import starmap
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -26,12 +26,12 @@ _OF_NETLAB = (
 _OF_THE_MACHINE = {"host", "mgmt-net", "macvlan"}  # the ends of links that are no nodes
 _WITH_A_DEFAULT = re.compile(r"\$\{\w+:?[-=]([^{}]*)\}")
 _ADDRESS = re.compile(
-    r"\bip +(?:-4 +)?a\w* +(?:a\w*|replace) +(?:dev +(?P<first>\S+) +)?(?P<address>[\d.]+(/\d+)?)"
-    r"(?: [^;&|]*?\bdev +(?P<last>[\w.-]+))?"
+    r"\bip +(?:-[46] +)?a\w* +(?:a\w*|replace) +(?:dev +(?P<first>\S+) +)?"
+    r"(?P<address>[\da-fA-F.:]+(/\d+)?)(?: [^;&|]*?\bdev +(?P<last>[\w.-]+))?"
 )
 _ROUTE = re.compile(
-    r"\bip +(?:-4 +)?r\w* +(?:a\w*|replace|change) +(?P<prefix>default|[\d./]+) [^;&|]*?"
-    r"\bvia +(?P<gateway>\d+\.[\d.]+)"
+    r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace|change) +(?P<prefix>default|[\da-fA-F.:/]+) [^;&|]*?"
+    r"\bvia +(?P<gateway>[\da-fA-F]*[.:][\da-fA-F.:]+)"
 )
 _Settings = dict[str, Any]
 
@@ -104,23 +104,29 @@ class LabFile(NamedTuple):
         labels, script = drawing.nodes[name], ";".join(self.nodes[name].exec)
         interfaces = {end.interface for cable in self.cables for end in cable if end.node == name}
         added = (it for it in _ADDRESS.finditer(script) if interfaces & {it["first"], it["last"]})
-        if not (address := str(labels.get("ip") or next((it["address"] for it in added), ""))):
-            return None
-        routes = {it["prefix"]: it["gateway"] for it in _ROUTE.finditer(script)}
-        routes |= {"default": str(labels["gateway"])} if "gateway" in labels else {}
-        labels["ip"] = address.partition("/")[0]
-        with suppress(ValueError):  # the topology's check then says what is wrong
-            routes |= {str(IPv4Interface(address).network): ""} if "/" in address else {}
+        written = [
+            *(str(labels[it]) for it in ("ip", "ipv6") if labels.get(it)),
+            *(it["address"] for it in added),
+        ]
+        routes = [(it["prefix"], it["gateway"]) for it in _ROUTE.finditer(script)]
+        routes += [("default", str(labels["gateway"]))] if "gateway" in labels else []
         try:
-            return LabHost(
-                name, {_prefix(it): via and str(IPv4Address(via)) for it, via in routes.items()}
-            )
+            own = {each.version: each for each in map(ip_interface, reversed(written))}
+            table = dict(starmap(_route, routes))
         except ValueError as error:
-            raise FlawError((), f"a route of {name} cannot be read: {error} (mend it)") from error
+            what = f"an address or a route of {name} cannot be read: {error}"
+            raise FlawError((), f"{what} (mend it)") from error
+        if 4 not in own:
+            return None
+        labels["ip"] = str(own[4].ip)
+        table |= {str(it.network): "" for it in own.values() if it.network.num_addresses > 1}
+        return LabHost(name, table, str(own[6].ip) if 6 in own else "")
 
 
-def _prefix(written: str) -> str:
-    return str(IPv4Network("0.0.0.0/0" if written == "default" else written, strict=False))
+def _route(prefix: str, gateway: str) -> tuple[str, str]:
+    anywhere = "::/0" if ":" in gateway else "0.0.0.0/0"
+    network = ip_network(anywhere if prefix == "default" else prefix, strict=False)
+    return str(network), str(ip_address(gateway))
 
 
 def without_addresses(hosts: list[str]) -> str:

@@ -1,7 +1,7 @@
 """The records that describe a network: its switches, links, hosts and subnets."""
 
 from collections.abc import Collection, Iterable
-from ipaddress import IPv4Address, IPv4Network
+from ipaddress import ip_address, ip_network
 from typing import Annotated
 
 from msgspec import UNSET, Struct, UnsetType
@@ -85,11 +85,12 @@ class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     # The gateway for each prefix, which is "" for the host's own subnet.
     routes: dict[str, str] = {}
+    ipv6: str = ""
 
     def next_hop(self, address: str) -> str | None:
         """The gateway, or the address itself if that is in the host's subnet."""
-        covering = [it for it in self.routes if IPv4Address(address) in IPv4Network(it)]
-        best = max(covering, key=lambda it: IPv4Network(it).prefixlen, default=None)
+        covering = [it for it in self.routes if ip_address(address) in ip_network(it)]
+        best = max(covering, key=lambda it: ip_network(it).prefixlen, default=None)
         return best and (self.routes[best] or address)
 
 

@@ -172,13 +172,13 @@ def check_topology(topology: Topology) -> None:
 
 def _check_lab(lab: Lab) -> None:
     for index, host in enumerate(lab.hosts):
-        for prefix, gateway in host.routes.items():
-            try:
-                ipaddress.IPv4Network(prefix)
-                ipaddress.IPv4Address(gateway or 0)
-            except ValueError as error:
-                what = f"a route of host {host.name} is not of IPv4: {error} (mend it)"
-                raise FlawError(("lab", "hosts", index), what) from error
+        try:
+            ipaddress.IPv6Address(host.ipv6 or 0)
+            for prefix, gateway in host.routes.items():
+                type(ipaddress.ip_network(prefix).network_address)(gateway or 0)
+        except ValueError as error:
+            what = f"an address or a route of host {host.name} is wrong: {error} (mend it)"
+            raise FlawError(("lab", "hosts", index), what) from error
 
 
 def _check_tenants(topology: Topology) -> None:
