@@ -25,7 +25,6 @@ from winnow.fabric.network import Network
 from winnow.fabric.openflow.actions import OUTPUT, Action, Instructions
 from winnow.fabric.openflow.fields import ETH_DST, IP_DSCP, IPV4_DST, IPV6_DST
 from winnow.fabric.openflow.match import Match
-from winnow.fabric.wiring import Place
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import Topology
@@ -84,7 +83,8 @@ class RoutedNetwork(Network):
         self._worst_at_revision = -1
         # Where a kernel has dropped a frame in spite of its route, as of the latest check.
         self.unexplained_losses: set[Arrival] = set()
-        self.without_gateway: set[Place] = set()  # where the host's latest ARP went unanswered
+        # The frames that their hosts could not send, and whether a lab has named the gateway.
+        self.without_gateway: dict[Arrival, bool] = {}
         self._kernels_revisions = 0
         self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
@@ -245,7 +245,8 @@ class _Router:
             return Forwarding(dropped="disabled-port")
         exits, dropped = list(network.worst_way((self._number, in_port, frame))[1]), ""
         route = network.route_for(self._number, frame)
-        if not exits and route and (self._number, in_port) in network.without_gateway:
+        is_named = network.without_gateway.get((self._number, in_port, frame))
+        if not exits and is_named is not None and (route or is_named):
             dropped = "no-gateway"
         elif not exits:
             exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]

@@ -75,7 +75,9 @@ class Probes:
             self._gateways, self._periods_s = {}, {}
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
+            self._network.without_gateway.pop((*entry, frame), None)
             if not (mac := self._first_hop(entry, frame)):
+                self._network.without_gateway[*entry, frame] = bool(self._next_hop(entry, frame))
                 self._lost[*entry, frame] = partial(self._ask_anew, entry, frame)
                 return [()]
             packet = _outermost(mac + probe[6:])
@@ -162,15 +164,12 @@ class Probes:
         if (own := self._lab_hosts.get(self._wiring.host_at[place].name)) and own.routes:
             is_on_link = next_hop == self._network.destination_of(frame)
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
-            self._network.without_gateway.discard(place)
             return mac
         if (
             key := (place, next_hop, len(self._network.destination_of(frame)))
         ) not in self._gateways:
             ask = partial(self._ask_anew, place, frame)
             self._gateways[key] = ask() or self._after_rests(place[0], frame, ask)
-        ignored = self._network.without_gateway
-        (ignored.discard if self._gateways[key] else ignored.add)(place)
         return self._gateways[key]
 
     def _next_hop(self, place: Place, frame: Frame) -> bytes | None:
