@@ -37,6 +37,8 @@ With two to a core, on a busier machine, eight replays then took 16.6 to 17.4 s,
 
 **What lost.** When many threads stop at once, asking for each by its id gained nothing: the dear walks are those that find no stop.
 
+Correct builds of both controllers were given 25 shortened or overlapped traces of the fresh seeds, 23 of them on 400 switches. All were judged, and none had a violation.
+
 ## The start
 
 We had believed that the starts were of 400 switches. They are not: a search moves to a handful of switches with its first guesses, and the median start on the farm took 0.7 to 0.8 s.
@@ -56,7 +58,8 @@ Nearly all of the first row's 0.40 s is three Pythons that import and compile. *
 
 ## The whole replay
 
-Kestrel's 14 traces of seed 8801, overlapped, took a median of 16.6 s before and 15.3 s after, and all hit. Three replays of a fifteenth took 15.5 and 15.4 s. So the gain is within the noise.
+Kestrel's 14 traces of seed 8801, overlapped, took a median of 16.6 s before and 15.3 s after, and all hit. Three replays of a fifteenth took 15.5 and 15.4 s.
+The final form hit all 14 too. On a busier machine, with both builds running at the same time, two traces took 19.0 to 21.2 s before and 18.8 to 21.2 s after. **So Kestrel gains nothing.**
 
 The controller takes 6.7 s of 15, Winnow's Python 6.8 and the timekeeper 1.4. Half of the events are the handshakes of 5,400 connections, most of them after nine restarts of a replica, which cost 0.5 s each.
 
@@ -90,7 +93,7 @@ Seconds on one core, once each. The long trace is a recording of `lost-update` w
 | `export` | 0.45 | 13.1 | 6.5 |
 | `report` | 1.1 | 22.3 | 15.1 |
 | `verify` | 0.5 | | |
-| `replay` | 1.7 | | |
+| `replay` | 1.7 | not timed | 381, under a profiler, in 1.8 GB |
 
 `winnow --version` takes 0.44 s, all of it imports, and to decode and check the long trace takes about 2 s. `export` evaluated a class's annotations anew for each line, and `report` had two passes that were quadratic.
 `isinstance` costs 130 ns on a record and `type(...) is` 22, which counts in a pass over millions.
@@ -109,4 +112,5 @@ Winnow's Python is 43% of Kestrel's row. So the rate would not double even if th
 ## What stands in the way
 
 - Of the 5 to 7 s until a farm's first replay, 2 are the survey. The rest are the upload, the wait for two workers, and the coordinator.
+- The times of files do not follow a slowed clock, so to such a replay a new file seems to be from the future. That may cost a search a hit, but no certificate rests on it.
 - A recording, and so the fuzzer, is never slowed, since its times are evidence. Fuzzing Heron on 400 switches can therefore still collapse on a slow machine.
