@@ -248,6 +248,7 @@ SUBJECTS: dict[str, Subject] = {
         found_without=("late-watch", "inherited-key", "early-repair"),
         weights=("host-move=30", "controller-crash=0.5"),
     ),
+    "osprey-frames": replace(_ALL_OF_OSPREY, found_without=("inherited-key", "early-repair")),
     "gannet": _ALL_OF_GANNET,
     "gannet-rare": replace(
         _ALL_OF_GANNET,

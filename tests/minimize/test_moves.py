@@ -2,13 +2,14 @@ import random
 
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.history import OutlinedInput
-from winnow.minimize.clues.moves import origins_of, to_free_ports
+from winnow.minimize.clues.moves import among_masters, origins_of, to_free_ports
 from winnow.minimize.entries import Original
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort, Host, HostStart, Topology
-from winnow.trace.violation import Violation, Witness
+from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.violation import Hop, Violation, Witness
 
 HOSTS = (Host("h1", "", "", 1, 1), Host("h2", "", "", 2, 1))
 TOPOLOGY = Topology((1, 2, 3), (), HOSTS, (EdgePort(3, 2), EdgePort(2, 2)))
@@ -99,3 +100,11 @@ def test_a_rewritten_move_does_not_keep_what_the_recorded_one_waited_for() -> No
         moves, origins_of(moves, TOPOLOGY), TOPOLOGY, lambda at: at != 3
     ).values()
     assert (line.switch, line.after) == (2, None)
+
+
+def test_among_masters_no_host_is_in_the_way_of_a_move_and_a_sender_is_at_the_harm() -> None:
+    witness = Witness("empty-port", "port 8:3", "", ("h1", "h3"), (Hop(3, 3), Hop(1, 1), Hop(8, 1)))
+    wanted, moves = {"h3": (5, 3), "h1": (4, 4)}, [move("h3", 8, 3), move("h3", 4, 4)]
+    starts = among_masters(wanted, moves, witness, load_topology("leaf-spine:8"))
+    assert (starts["h3"], starts["h1"], starts["h5"]) == ((5, 3), (4, 3), (8, 4))
+    assert {"h2", "h6"} <= starts.keys() and len({*starts.values(), (8, 3), (4, 4)}) == 7

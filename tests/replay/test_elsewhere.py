@@ -46,6 +46,13 @@ def test_another_harm_after_the_same_missed_news_counts_only_in_a_stored_result(
     assert counted(out_of_touch(DOWN, RESET))
 
 
+def test_another_harm_counts_if_the_calls_to_the_store_show_the_same_missed_news_too() -> None:
+    mistake = RecordedMistake(out_of_touch(DOWN, RESET).trace(ON_THE_LINK))
+    for lines, counts in (((DOWN, RESET), True), ((RESET, replace(ELSEWHERE, a=1)), False)):
+        replay = out_of_touch(*lines).write(BACK_TO_3, switch=2).write(ROUND_IT).trace(TURNED_BACK)
+        assert bool(mistake.shown_elsewhere(replay, lambda _: True)) == counts
+
+
 def test_another_harm_of_the_same_disagreement_counts_and_the_verdict_says_so() -> None:
     lost = replace(TURNED_BACK, kind="no-port", place="port 2:99")
     run = Run(master=None).do(RESET).log("root", "s2", replica=1)

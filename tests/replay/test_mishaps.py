@@ -30,7 +30,7 @@ from winnow.replay.learn.store_calls import StoreCalls
 from winnow.replay.recorded_bug import Likeness, RecordedBug
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.words import describe_event
-from winnow.trace.events import Trace
+from winnow.trace.events import Fate, Message, Outcome, Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Part, Selector
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Hop, Witness
@@ -298,6 +298,72 @@ def test_a_frame_counts_only_if_the_recording_missed_one_of_the_very_same_keys()
 
     assert _likeness(missing("/ports/3"), missing("/ports/2", "/ports/3")).has_the_mishap
     assert "/ports/4" in _likeness(missing("/ports/3"), missing("/ports/4")).difference
+
+
+TO_H2 = "blackhole", Witness("dead-link", "link 1-3", "", ("h1", "h2"), (Hop(4, 3), Hop(3, 3)))
+
+
+def _with_hosts() -> Store:
+    return Store().put(0, "/hosts/h1").put(0, "/hosts/h2").put(2, "/routes/h1").put(2, "/routes/h2")
+
+
+def test_keys_of_one_family_count_as_the_same_if_both_lie_on_the_failing_frames_way() -> None:
+    recorded, seen = (Store().announce(key, deaf=(2,)) for key in ("/ports/3", "/ports/4"))
+    assert _likeness(recorded.trace(TO_H2), seen.trace(TO_H2)).has_the_mishap
+
+
+def test_a_write_that_both_runs_doubled_does_not_excuse_news_that_only_the_replay_missed() -> None:
+    deaf = _twice().announce("/ports/3", deaf=(2,)).trace(DEAD_LINK)
+    assert "/ports/3" in _likeness(_twice().trace(DEAD_LINK), deaf).difference
+
+
+def test_news_that_both_runs_missed_does_not_excuse_missed_news_of_the_hurt_host() -> None:
+    recorded, seen = (_with_hosts().announce("/ports/2", deaf=(2,)) for _ in range(2))
+    seen.announce("/hosts/h2", deaf=(2,))
+    assert "/hosts/h2" in _likeness(recorded.trace(TO_H2), seen.trace(TO_H2)).difference
+
+
+@pytest.mark.parametrize("has_called_again", [True, False])
+def test_news_that_arrives_on_a_connection_that_was_given_up_is_missed(
+    has_called_again: bool,
+) -> None:
+    store = Store().announce("/ports/3")
+    if has_called_again:
+        store.story.call(2, "watch all", "changed /ports/2", connection=2)
+    trace = store.trace(DEAD_LINK)
+    *_, held = (
+        at
+        for at, each in enumerate(trace.records)
+        if type(each) is Message and (each.dest, each.data) == (~2, b"changed /ports/3")
+    )
+    late = Outcome(trace.records[held].time_us + 5_000_000, held, Fate.DELIVERED)
+    suspects = _suspects(replace(trace, records=[*trace.records, late]))
+    assert (("missed", 2, "/ports/3") in suspects) == has_called_again
+
+
+@pytest.mark.parametrize(("deaf", "first"), [(1, "deaf-followers"), (2, "deaf-leader")])
+def test_the_followers_are_made_deaf_if_one_missed_what_the_leader_made_of_the_news(
+    deaf: int, first: str
+) -> None:
+    store = _with_hosts()
+    store.story.do(DOWN)
+    store.put(0, "/ports/3", "down").put(2, "/routes/h1", "round", deaf=(deaf,))
+    forms = store.put(2, "/routes/h2", "round", deaf=(deaf,)).at_rest().ending_in(*TO_H2)
+    assert [*forms][-1] == first
+    for _, *resets in filter(None, [forms.get("deaf-followers")]):
+        assert [each.replica for each in resets] == [1, 2]
+        assert store.story.plans[first].part == Part(0, logged="boss")
+        assert resets[-1].orderings[0].then and resets[-1].orderings[0].then.contains == "/routes/h"
+
+
+@pytest.mark.parametrize("has_changed_masters", [True, False])
+def test_two_changes_go_to_two_masters_if_they_did_in_the_recording(
+    has_changed_masters: bool,
+) -> None:
+    story = Store().story.grant(s1=1 if has_changed_masters else 0)
+    story.do(Line("link-down", a=4, b=2)).call(0, "put /ports/4 down", "done")
+    lines = story.do(DOWN).ending_in(*DEAD_LINK)["overtaken-by-a-change"]
+    assert (Line("channel-down", switch=1, replica=0) in lines) == has_changed_masters
 
 
 def test_a_replay_needs_each_recorded_mishap_that_has_changed_the_store() -> None:

@@ -191,10 +191,13 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
         return f"in the recording {_TIMINGS[recorded.timing]}, and here {_TIMINGS[seen.timing]}"
     is_comparable = recorded.subject.split()[:1] == seen.subject.split()[:1]
     then, now = (recorded.said or (), seen.said or ()) if is_comparable else ((), ())
+    shared_races = recorded.races & seen.races
     shared = min(len(then), len(now)) or 1  # a short run may not have had the earlier one
     # Replicas that were all out of touch log nothing, where in the recording only some were.
     was_deaf = bool(seen.upsets) and not now
-    if seen.history and then[-shared:] != now[-shared:] and not was_deaf:
+    # After many changes in quick succession, the last may have left nothing new to log.
+    is_blurred = recorded.has_long_history and not then and "same-thing-changing" in shared_races
+    if seen.history and then[-shared:] != now[-shared:] and not (was_deaf or is_blurred):
         return (
             f"after the last change to {seen.subject} the controller's state went to "
             f"{_in_words(then)} in the recording, and to {_in_words(now)} here"

@@ -9,7 +9,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.moves import Port, last_ports, origins_of, starts_of, to_free_ports
+from winnow.minimize.clues.moves import (
+    Port,
+    among_masters,
+    last_ports,
+    origins_of,
+    starts_of,
+    to_free_ports,
+)
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
@@ -81,6 +88,7 @@ class Candidates:
         self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
         self._may_overlap = outline.may_overlap
+        self._has_shares = outline.has_shares
         self._recorded_seeds = outline.seeds
         self._moves = {
             each.number: each.line
@@ -89,7 +97,7 @@ class Candidates:
         }
         self._origins = origins_of(self._moves.items(), outline.topology)
         self._last_ports = last_ports(self._moves.values(), outline.topology)
-        self._witness_hosts = outline.original.violation.witnesses[0].hosts
+        self._witness = outline.original.violation.witnesses[0]
         # The search asks for the same few candidates after every replay, so they are remembered.
         self.on_switches = lru_cache(maxsize=128)(self._on_switches)
         self.tidied = lru_cache(maxsize=128)(self._tidied)
@@ -168,7 +176,7 @@ class Candidates:
         if not self._moves:
             return ()
         wanted: dict[str, Port] = {}
-        named: set[object] = {*self._witness_hosts}
+        named: set[object] = {*self._witness.hosts}
         for number in inputs:
             line = self.inputs[number].line
             if number in self._origins:
@@ -184,6 +192,9 @@ class Candidates:
         for host, port in self._last_ports.items():
             if host in named or port[0] in named:
                 wanted.setdefault(host, port)
+        if self._has_shares and self._witness.path:
+            moves = [self._moves[number] for number in inputs if number in self._moves]
+            wanted = among_masters(wanted, moves, self._witness, self._topology)
         return starts_of(wanted, self._last_ports, self._topology)
 
     def _on_switches(self, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:

@@ -16,6 +16,7 @@ from winnow.minimize.clues.history import OutlinedInput, bursts_that_wrote, read
 from winnow.minimize.entries import Original
 from winnow.replay.derive.overlap import may_move
 from winnow.replay.learn.fingerprints import ControllerProfile
+from winnow.replay.learn.leadership import is_shared
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.rewrites.rewrite import Rewrite
 from winnow.trace.crashes import with_crash_read_anew
@@ -45,6 +46,7 @@ class Outline(Struct, frozen=True):
     fair_faults: FairFaults = FairFaults()
     may_overlap: bool = False  # its long replays are far quicker so (replay/derive/overlap.py)
     is_of_a_lab: bool = False
+    has_shares: bool = False  # beside a store, and each switch has a master of its own
 
 
 def outline_of(trace: Trace, profile: ControllerProfile | None = None) -> Outline:
@@ -76,6 +78,7 @@ def outline_of(trace: Trace, profile: ControllerProfile | None = None) -> Outlin
         fair_faults=fair_faults(header.target),
         may_overlap=summary.events >= _FEWEST_EVENTS_TO_OVERLAP and _has_bursts_to_move(steps),
         is_of_a_lab=bool(header.target.nodes),
+        has_shares=len(header.target.processes) > 1 and is_shared(trace),
     )
 
 

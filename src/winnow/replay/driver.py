@@ -356,7 +356,10 @@ class Replayer:
         """Ends the controller, adds the facts that need the recording, and has them judged."""
         run.stop()
         played = Trace(run.header, run.testbed.recording.since(0), run.summary())
-        if not player.first_passed and (alike := self._mistake.shown_elsewhere(played)):
+        is_same_news = self._bug.has_missed_the_same_news
+        if not player.first_passed and (
+            alike := self._mistake.shown_elsewhere(played, is_same_news)
+        ):
             run.end_with(alike)
             played = replace(played, summary=run.summary())
         facts = dataclasses.replace(player.facts(), must_upgrade=self._must_upgrade)

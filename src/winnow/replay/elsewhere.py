@@ -5,9 +5,9 @@
 
 Which of them writes last at a switch is chance, so one mistake can do either harm.
 trace/sameness.py compares only the harms. Where those differ, but each needs the writes of both
-sides of the same disagreement, the replay counts all the same, and its violation
-notes which recorded harm it stands for. Whoever checks a log ignores that note, and works it out
-again with `ends_as_recorded`.
+sides of the same disagreement, the replay counts all the same. So it does if in both runs a replica
+missed the store's news of the same input. Its violation then notes which recorded harm it stands
+for. Whoever checks a log ignores that note, and works it out again with `ends_as_recorded`.
 """
 
 from collections.abc import Callable
@@ -30,16 +30,18 @@ class RecordedMistake:
         self._violation = recording.summary.violation
         self.diagnose = cache(partial(diagnose, recording))
 
-    def shown_elsewhere(self, run: Trace) -> Violation | None:
+    def shown_elsewhere(
+        self, run: Trace, has_missed_the_same_news: Callable[[Trace], bool] = lambda _: False
+    ) -> Violation | None:
         """Returns the run's violation with that note, if it is the recorded mistake with another
         harm. Otherwise it returns None.
         """
         recorded, seen = self._violation, run.summary.violation
         if not (recorded and seen) or same_violation(recorded, seen):
             return None
-        # Stored results may also rest on the same missed news, which two bugs can share.
+        # Two bugs can get the same input wrong, so the calls to the store must agree as well.
         then = _shows_the_mistake(recorded, self.diagnose, run) and self.diagnose()
-        if not (then and then.disputed):
+        if not (then and (then.disputed or has_missed_the_same_news(run))):
             return None
         first, *others = seen.witnesses
         noted = replace(first, stands_for=harm_of(recorded.witnesses[0]))

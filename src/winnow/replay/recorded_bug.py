@@ -22,6 +22,7 @@ from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.learn.mishaps import Mishap, can_have_mishaps, lacks_a_master, suspects_in
 from winnow.replay.learn.store_calls import StoreCalls
 from winnow.trace.events import Trace
+from winnow.trace.violation import Witness
 
 _WORDS = {
     "missed": "did a replica miss a change of {}",
@@ -53,20 +54,42 @@ class RecordedBug:
         recorded = self._diagnose_recording()
         return Likeness(may_be_a_new_bug(recorded, seen) if recorded else "")
 
+    def has_missed_the_same_news(self, replay: Trace) -> bool:
+        """If so, a frame that goes wrong is the recorded bug's doing, wherever that is."""
+        is_of_a_frame = can_have_mishaps(replay) and not lacks_a_master(replay)
+        return is_of_a_frame and self._by_mishaps(replay).has_the_mishap
+
     def _by_mishaps(self, replay: Trace) -> Likeness:
-        recorded = self._recorded
         seen = suspects_in(replay, StoreCalls(replay, self._fingerprinter, like=self._calls))
-        # Any key may bear on a frame's route, so there the very key must be the same. The keys of a
-        # switch with no master may differ in the replica that they are of.
-        kind_of = attrgetter("sort", "family" if lacks_a_master(replay) else "stem")
-        shared = {*map(kind_of, seen)} & {*map(kind_of, recorded)}
+        return self._of_a_switch(seen) if lacks_a_master(replay) else self._of_a_frame(seen, replay)
+
+    def _of_a_switch(self, seen: list[Mishap]) -> Likeness:
+        """The keys of a switch with no master may differ in the replica that they are of."""
+        kind_of = attrgetter("sort", "family")
+        shared = {*map(kind_of, seen)} & {*map(kind_of, self._recorded)}
         # One fault has several effects, and correct code gets over missed news. So beside the
         # recorded mishap, only one that has changed the hurt switch's keys is a rival cause.
-        for where, mishaps in (("here", seen), ("in the recording", recorded)):
+        for where, mishaps in (("here", seen), ("in the recording", self._recorded)):
             for each in (it for it in reversed(mishaps) if kind_of(it) not in shared):
-                if (each.has_stayed and lacks_a_master(replay)) or (mishaps is seen and not shared):
+                if each.has_stayed or (mishaps is seen and not shared):
                     return Likeness(f"only {where} {_in_words(each)}")
         return Likeness(has_the_mishap=bool(shared))
+
+    def _of_a_frame(self, seen: list[Mishap], replay: Trace) -> Likeness:
+        """Both runs must have missed the very same key, or keys of one family that lie on their
+        failing frames' ways. Most runs have doubled some write too, so that vouches for nothing.
+        """
+        recorded = _kinds_of(self._recorded, self._recording)
+        missed = [each for each in seen if each.sort == "missed"]
+        suspects = missed or seen
+        if suspects and recorded.isdisjoint(_kinds_of(suspects, replay)):
+            return Likeness(f"only here {_in_words(suspects[-1])}")
+        # What both have missed may be harmless. News of the hurt host never is.
+        families = {each.family for each in self._recorded if each.sort == "missed"}
+        for each in (it for it in missed if it.family not in families):
+            if any(map(each.is_about, _witness_of(replay).hosts[1:2])):
+                return Likeness(f"only here {_in_words(each)}")
+        return Likeness(has_the_mishap=bool(missed))
 
     @cached_property
     def _recorded(self) -> list[Mishap]:
@@ -75,6 +98,19 @@ class RecordedBug:
     @cached_property
     def _calls(self) -> StoreCalls:
         return StoreCalls(self._recording, self._fingerprinter)
+
+
+def _witness_of(run: Trace) -> Witness:
+    assert run.summary.violation
+    return run.summary.violation.witnesses[0]
+
+
+def _kinds_of(mishaps: list[Mishap], run: Trace) -> set[tuple[str, str, str]]:
+    on_the_way = (each for each in mishaps if each.is_on_the_way(_witness_of(run)))
+    return {
+        *((each.sort, "key", each.stem) for each in mishaps),
+        *((each.sort, "family", each.family) for each in on_the_way),
+    }
 
 
 def _in_words(mishap: Mishap) -> str:

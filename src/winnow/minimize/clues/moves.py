@@ -12,12 +12,13 @@ Likewise, a host may move to A, then to B, and straight back to A. If an earlier
 the one to A is not, the last is rewritten to take it back to where it now came from.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.topologies.topology import HostStart, Topology
+from winnow.trace.violation import Witness
 
 Port = tuple[int, int]  # a switch, and a port of it
 
@@ -50,6 +51,39 @@ def starts_of(
         host_at[next(port for port in choices if port not in host_at)] = host
     moved = ((host, port) for port, host in host_at.items() if port != home_of[host])
     return tuple(HostStart(host, *port) for host, port in sorted(moved))
+
+
+def among_masters(
+    wanted: Mapping[str, Port], moves: Sequence[Line], witness: Witness, topology: Topology
+) -> dict[str, Port]:
+    """Mends the hosts' starts for a controller whose replicas share the switches.
+
+    A move to another switch would be reported to another master, so hosts get out of the way of
+    these moves. And a replica's mistake shows only at its own switches, which may be others than
+    in the recording. So one more sender starts at the very switch that was hurt.
+    """
+    needed, movers = {(it.switch, it.port) for it in moves}, {each.host for each in moves}
+    home_of = {host.name: (host.switch, host.port) for host in topology.hosts}
+    ports = [*((each.switch, each.port) for each in topology.spare_ports), *home_of.values()]
+    starts = {host: at for host, at in wanted.items() if host in movers or at not in needed}
+
+    def start_near(host: str, switch: int) -> None:
+        free = [each for each in ports if each not in needed and each not in starts.values()]
+        idle = {at for other, at in home_of.items() if other not in starts and other != host}
+        if free:
+            starts[host] = min(free, key=lambda at: (at[0] != switch, at in idle))
+
+    for host in [each for each in wanted if each not in starts]:
+        start_near(host, wanted[host][0])
+    tenants = {each.tenant for each in topology.hosts if each.name in witness.hosts[:1]}
+    senders = [it.name for it in topology.hosts if it.tenant in tenants and it.name not in starts]
+    hurt = witness.path[-1].switch if len(witness.path) > 1 else None
+    for host in senders[:1] if any(at[0] == hurt for at in ports) else ():
+        start_near(host, witness.path[-1].switch)
+    for host, home in home_of.items():
+        if host not in starts and (home in needed or home in starts.values()):
+            start_near(host, home[0])
+    return starts
 
 
 def last_ports(moves: Iterable[Line], topology: Topology) -> dict[str, Port]:

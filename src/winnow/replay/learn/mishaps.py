@@ -26,6 +26,7 @@ from winnow.replay.learn.leadership import hurt_switch, reigns_over
 from winnow.replay.learn.store_calls import PROMPT_S, StoreCalls, StoreMessage, changes_in
 from winnow.trace.events import Input, MessageRoute, Trace
 from winnow.trace.scenarios.lines import Selector
+from winnow.trace.violation import Witness
 
 Sort = Literal["missed", "doubled", "left"]
 _WriteForm = tuple[bytes, Selector, bytes]  # its key, its kind and its wording
@@ -58,6 +59,11 @@ class Mishap(NamedTuple):
 
     def is_about(self, thing: int | str | None) -> bool:
         return names(self.key.encode(), thing)
+
+    def is_on_the_way(self, witness: Witness) -> bool:
+        """Whether its key names a host that is hurt, or a switch that the failing frame passes."""
+        hosts, path = (*witness.hosts[1:], *witness.addressees), witness.path
+        return any(map(self.is_about, hosts)) or any(self.is_about(it.switch) for it in path)
 
 
 def can_have_mishaps(run: Trace) -> bool:
@@ -102,9 +108,7 @@ class _MishapReader:
         """A replica that is still cut off from the store has missed nothing yet. And an answer
         that lists many keys also tells which are gone.
         """
-        replies = [
-            each for each in self._calls.messages if each.has_arrived and each.route.is_reply
-        ]
+        replies = self._calls.heard
         told_s = {(each.replica, text): each.at_s for each in replies for text in each.texts}
         heard_s = {each.replica: each.at_s for each in replies}
         listed_s = {

@@ -41,6 +41,7 @@ class StoreMessage(NamedTuple):
     texts: tuple[bytes, ...]
     has_arrived: bool
     data: bytes
+    held_until_s: float  # when it was delivered or lost
 
 
 class StoreCalls:
@@ -50,7 +51,7 @@ class StoreCalls:
         """`like` is a longer run, which shows better which kinds are announcements and writes."""
         self._like = like
         controller = Layout(trace.header.target).controller
-        fates = {each.message: each.fate for each in trace.records if type(each) is Outcome}
+        outcomes = {each.message: each for each in trace.records if type(each) is Outcome}
         self.grace_s = trace.header.target.check.grace_s
         self.end_s = trace.summary.seconds
         self.messages: list[StoreMessage] = []
@@ -64,8 +65,9 @@ class StoreCalls:
                 (caller, replica), (called, _) = ends[::-1] if route.is_reply else ends
                 if caller == controller != called and not is_of_the_transport(each.label):
                     kind, texts = fingerprinter.form_of(each).content, texts_in(each.data)
-                    has_arrived = fates.get(position, each.fate) is Fate.DELIVERED
-                    facts = replica, route, kind, texts, has_arrived, each.data
+                    end = outcomes.get(position, each)
+                    has_arrived, end_s = end.fate is Fate.DELIVERED, end.time_us / 1e6
+                    facts = replica, route, kind, texts, has_arrived, each.data, end_s
                     self.messages.append(StoreMessage(each.time_us / 1e6, *facts))
 
     @cached_property
@@ -95,6 +97,24 @@ class StoreCalls:
     def announcements(self) -> list[StoreMessage]:
         replies = (each for each in self.messages if each.route.is_reply)
         return [each for each in replies if each.kind == self.announcing.get(each.route.channel)]
+
+    @cached_property
+    def heard(self) -> list[StoreMessage]:
+        """The store's messages that a replica has read. One that was held up may have arrived only
+        when its replica had given that connection up, and was listening on a new one.
+        """
+        firsts = {each.route.connection: each for each in reversed(self.announcements)}.values()
+
+        def is_too_late(message: StoreMessage) -> bool:
+            return message.held_until_s > message.at_s + PROMPT_S and any(
+                message.at_s < each.at_s < message.held_until_s
+                for each in firsts
+                if each.replica == message.replica
+                if each.route.connection != message.route.connection
+            )
+
+        replies = (each for each in self.messages if each.has_arrived and each.route.is_reply)
+        return [each for each in replies if not is_too_late(each)]
 
     @cached_property
     def has_answers_behind_announcements(self) -> bool:

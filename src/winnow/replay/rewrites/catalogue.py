@@ -27,7 +27,8 @@ from winnow.trace.scenarios.fairness import fair_faults
 def _beside_a_store(recording: FailedRun) -> list[Rewrite]:
     forms = [*overtaken.by_its_own_retry(recording), *calls.broken_calls(recording)]
     races = overtaken.by_the_next_change(recording)
-    is_deafness = any(each.name.startswith("deaf") for each in forms[:1])
+    news = recording.diagnosis.news_input
+    is_deafness = any(each.name.startswith("deaf") and news in each.inputs for each in forms[:1])
     forms = [*forms[:4], *races, *forms[4:]] if is_deafness else [*races, *forms]
     forms += (*no_master.forced_mishaps(recording), *outages.quick_restart(recording))
     if not any(each.has_stayed for each in recording.mishaps):

@@ -7,6 +7,7 @@ news may do no harm, such as the links that were down at the end.
 """
 
 from collections.abc import Iterator, Sequence
+from os.path import commonprefix
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from winnow.replay.rewrites.breaking import BrokenCall, NewCall, StoreTraffic
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
 from winnow.trace.scenarios.kinds import KINDS
-from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Part
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Part, Selector
 
 _FORMS_IN_A_SETTING = 2
 _MOST_NEWS = 3
@@ -58,25 +59,31 @@ def _move_off_the_hurt_port(recording: FailedRun) -> PastInput | None:
 
 def _missed_news(recording: FailedRun) -> list[tuple[BrokenCall, Mishap]]:
     """Finds the changes behind the announcements that were missed, the likeliest culprit first."""
-    hosts, path = recording.witness.hosts[1:], [hop.switch for hop in recording.witness.path]
+    hosts = recording.witness.hosts[1:]
     found = []
     for mishap in (each for each in recording.mishaps if each.sort == "missed"):
         since_s = mishap.at_s - recording.grace_s / 2
         earlier = [it for it in reversed(recording.steps) if since_s < it.at_s <= mishap.at_s]
         changes = [each for each in earlier if each.is_change]
-        named = [it for it in changes if any(map(mishap.is_about, (it.line.host, *it.switches)))]
-        blamed = [each for each in named if each.number == recording.diagnosis.news_input]
+        named = [each for each in changes if _is_named(each, mishap)]
+        # A key need not name its cause: the routes to a host change when a link fails.
+        suspects = changes if any(map(mishap.is_about, hosts)) else named
+        blamed = [each for each in suspects if each.number == recording.diagnosis.news_input]
         for news in (*blamed, *(named or changes)[:1]):
             fault = next((each for each in earlier if each.disturbs_calls), news)
             found.append((BrokenCall(fault, news, NewCall.after(mishap)), mishap))
 
     def likeliness(each: tuple[BrokenCall, Mishap]) -> tuple[bool, ...]:
         (_, news, _), mishap = each
-        is_on_the_way = any(map(mishap.is_about, hosts)) or any(map(mishap.is_about, path))
+        is_on_the_way = mishap.is_on_the_way(recording.witness)
         is_of_the_harm = recording.is_about_the_harm(news) or news.line.host in hosts
         return is_of_the_harm and is_on_the_way, is_on_the_way, is_of_the_harm
 
     return sorted(found, key=likeliness, reverse=True)
+
+
+def _is_named(change: PastInput, mishap: Mishap) -> bool:
+    return any(map(mishap.is_about, (change.line.host, *change.switches)))
 
 
 class _NewsFaults:
@@ -89,6 +96,7 @@ class _NewsFaults:
         self._traffic = StoreTraffic(recording, accident.call.route)
         self._caller, self._everyone = accident.call.replica, range(recording.target.replicas)
         self._missed = missed
+        self._its_mishaps = [mishap for each, mishap in missed if each.news is self._news]
 
     def in_each_setting(self) -> Iterator[Rewrite]:
         recording, line = self._recording, self._news.line
@@ -98,9 +106,10 @@ class _NewsFaults:
         if recording.store_calls.keys and not was_missed:
             yield from self._other_losses()  # deafness would be a mishap that the recording lacks
             return
-        forms = [*self._deafness(), *self._other_losses()]
+        forms = [*self._deaf_followers(), *self._deafness(), *self._other_losses()]
         # Where one replica leads, the other forms hit only by luck, and would mislead the search.
-        likeliest = forms[: 1 if forms[0].name == "deaf-leader" else _FORMS_IN_A_SETTING]
+        leading = sum(each.name in ("deaf-leader", "deaf-followers") for each in forms)
+        likeliest = forms[: leading or _FORMS_IN_A_SETTING]
         yield from likeliest
         yield from self._deaf_from_a_key()
         if further := self._missed_with_it():
@@ -127,8 +136,7 @@ class _NewsFaults:
             self._at_the_harm(self._form("deaf-replica", deaf)),
         ]
         others = [self._at_the_harm(self._form("reset-first", lines, [traffic.reset(caller)]))]
-        was_missed = any(each.news is self._news for each, _ in self._missed)
-        others *= was_missed or self._accident.fault.at_s < self._news.at_s
+        others *= bool(self._its_mishaps) or self._accident.fault.at_s < self._news.at_s
         for hop in [each for each in recording.witness.path if each.switch not in switches][-1:]:
             if part := recording.as_master_of(hop.switch, caller):
                 others.append(replace(bystander, part=part))
@@ -138,15 +146,32 @@ class _NewsFaults:
             of_writers, others = others, of_writers
         yield from (*of_writers, *others)
 
+    def _deaf_followers(self) -> Iterator[Rewrite]:
+        """If a follower missed what the leader made of the news, all followers miss that. The
+        leader is only kept waiting, since it would write again if it lost its answer.
+        """
+        recording, traffic, mishaps = self._recording, self._traffic, self._its_mishaps
+        for office in recording.offices[:1] if recording.has_shares else ():
+            missed = [it for it in mishaps if it.replica != recording.holder_of(office, it.at_s)]
+            hosts = recording.witness.hosts[1:] if not self._news.line.host else ()
+            for derived in [each for each in missed if any(map(each.is_about, hosts))][:1]:
+                lost = self._like_the_missed(derived.family)
+                form = self._form("deaf-followers", traffic.losing(lost, *self._everyone[1:]))
+                yield replace(form, part=Part(0, logged=office))
+
     def _deaf_from_a_key(self) -> Iterator[Rewrite]:
         """A switch that comes or goes also moves masterships, and to miss that does another harm.
-        So the deafness begins only with a key that the recording missed.
+        So the deafness begins only with a key like those that the recording missed.
         """
-        keys = {it.family: it.key for each, it in reversed(self._missed) if each.news is self._news}
+        families = dict.fromkeys(each.family for each in reversed(self._its_mishaps))
         line, traffic = self._news.line, self._traffic
-        for key in [*keys.values()][:2] if line.switch is not None and not line.host else ():
-            lost = replace(traffic.answers, contains=key)
+        for family in [*families][:2] if line.switch is not None and not line.host else ():
+            lost = self._like_the_missed(family)
             yield self._form("deaf-from-a-key", traffic.losing(lost, *self._everyone))
+
+    def _like_the_missed(self, family: str) -> Selector:
+        keys = [each.key for each in self._its_mishaps if each.family == family]
+        return replace(self._traffic.answers, contains=commonprefix(keys))  # noqa: RUF071
 
     def _missed_with_it(self) -> list[PastInput]:
         """The links and switches whose failures the same replica missed during the same outage."""

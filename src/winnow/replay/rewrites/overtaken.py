@@ -10,7 +10,6 @@ which two the next input had to fall. So there is a form for each kind of call t
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 from statistics import median
 from typing import NamedTuple
 
@@ -19,7 +18,7 @@ from msgspec.structs import replace
 from winnow.replay.graph import Edge
 from winnow.replay.learn.key_names import names, texts_in
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
-from winnow.replay.rewrites.rewrite import Rewrite, after
+from winnow.replay.rewrites.rewrite import Rewrite, after, before
 from winnow.trace.events import Fate, Message, MessageRoute
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, ReplicaName, Selector
 
@@ -129,23 +128,58 @@ def by_the_next_change(recording: FailedRun) -> Iterator[Rewrite]:
     """Keeps the calls for one change unfinished while the one comes that the controller got wrong,
     if that followed within moments.
     """
-    changes = [each for each in recording.recent if each.is_change]
-    for news, earlier in pairwise(changes):
-        is_close = news.burst == earlier.burst and news.at_s - earlier.at_s < recording.UNDER_WAY_S
-        if news.number != recording.diagnosis.news_input or not is_close:
-            continue
+    for earlier, news in _close_changes(recording):
         requests = _kinds_of_request(recording, earlier, news)
         calls = _requests(recording, earlier, news.at_s + recording.UNDER_WAY_S)
         routes = [each.route for each in calls[:1] if each.route]
         answers = [Selector(channel=it.channel, sender_process=it.receiver) for it in routes]
         wait_s = recording.moment_s / 2
         inputs = numbers_of((earlier.failure, earlier, news.failure, news))
-        for held in (*_answers_alone(recording, earlier), *answers, *requests):
+        kinds = *_held_meanwhile(recording, earlier, news), *_answers_alone(recording, earlier)
+        for held in dict.fromkeys((*kinds, *answers, *requests)):
             edges = (
                 Edge("wait", news.number, seconds=wait_s),
                 Edge("late", news.number, earlier.number, None, held, wait_s, is_at_settle=True),
             )
-            yield Rewrite("overtaken-by-a-change", inputs, edges=edges)
+            form = Rewrite("overtaken-by-a-change", inputs, edges=edges)
+            yield _at_two_masters(recording, form, earlier, news)
+
+
+def _close_changes(recording: FailedRun) -> Iterator[tuple[PastInput, PastInput]]:
+    """Pairs the news with the change before it: one of the same thing, if that came so lately."""
+    changes = [each for each in reversed(recording.steps) if each.is_change]
+    for news in (each for each in changes if each.number == recording.diagnosis.news_input):
+        earlier = (it for it in changes if it.number < news.number and it.burst == news.burst)
+        close = [each for each in earlier if news.at_s - each.at_s < recording.UNDER_WAY_S]
+        alike = (each for each in close if each.line.host and each.line.host == news.line.host)
+        yield from ((next(alike, each), news) for each in close[:1])
+
+
+def _at_two_masters(
+    recording: FailedRun, form: Rewrite, earlier: PastInput, news: PastInput
+) -> Rewrite:
+    """One replica would handle two changes in their order. So if they were reported to two masters,
+    and at the start one replica had both switches, that one first gives the second switch up.
+    """
+    one, other = ((*each.switches, None)[0] for each in (earlier, news))
+    then, now = (
+        {recording.master_of(switch, at) for switch in (one, other)}
+        for at in (recording.steps[0], news)
+    )
+    part = recording.as_master_of(one, 0)
+    if not (part and len(then) < len(now)):
+        return form
+    down = Line("channel-down", switch=other, replica=0)
+    up = replace(down, do="channel-up", wait_s=recording.timeout_s)
+    extras = before(form.inputs[0], down, up, SETTLE)
+    return replace(form, extras=extras, part=part)
+
+
+def _held_meanwhile(recording: FailedRun, earlier: PastInput, news: PastInput) -> list[Selector]:
+    """The kinds of call that a recorded `hold` caught between these two inputs."""
+    holds = (each for each in recording.steps if earlier.at_s <= each.at_s <= news.at_s)
+    caught = (it.caught for it in holds if it.line.do == "hold" and it.caught and it.caught.route)
+    return [recording.fingerprinter.form_of(each).content for each in caught]
 
 
 def _answers_alone(recording: FailedRun, since: PastInput) -> list[Selector]:

@@ -208,6 +208,10 @@ class FailedRun:
         reigns = reigns_over(self.trace, self.hurt_switch)
         return [(self.trace.records[it.position].time_us / 1e6, it.master) for it in reigns]
 
+    def master_of(self, switch: int | None, at: PastInput) -> int | None:
+        reigns = (it for it in reigns_over(self.trace, switch) if it.position < at.position)
+        return [None, *(each.master for each in reigns)][-1]
+
     def is_cleared(self, replica: ReplicaName | None, at_s: float) -> bool:
         """Whether an accident that this replica had then cannot be why a switch has no master,
         because the replica has since become that switch's master, or has been killed.
@@ -242,6 +246,10 @@ class FailedRun:
             if each.time_us <= started_us and each.process == self._layout.controller:
                 loggers[each.name].update(() if each.groups else (each.replica,))
         return [name for name, replicas in loggers.items() if len(replicas) == 1]
+
+    def holder_of(self, office: str, at_s: float) -> int | None:
+        logged = (it for it in self.states if it.name == office and it.time_us / 1e6 <= at_s)
+        return [None, *(each.replica for each in logged)][-1]
 
     def as_master_of(self, switch: int | None, replica: ReplicaName | None) -> Part | None:
         """Makes a replica stand for a switch's master, unless a replay follows the one master."""
