@@ -59,6 +59,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Sameness by the mistake](sameness-by-the-mistake.md)
 - [Faults by their part](faults-by-their-part.md)
 - [What an accident leaves in the store](mishaps-in-the-store.md)
+- [Measuring searches on real stacks, and the cause of each miss](real-stacks-measured.md)
 - [gRPC messages](grpc-messages.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [A night belongs to the farm](a-night-belongs-to-the-farm.md)

@@ -40,3 +40,10 @@ def test_a_search_with_no_time_limit_spends_nothing_on_an_early_result() -> None
     run = local_run("etcd", "sure", seed=0)
     run.finish(jobs=4, budget_s=None)
     assert [each.is_early for each in reports_of(run)] == [False]
+
+
+@pytest.mark.parametrize("seed", range(100, 108))
+def test_a_first_result_that_never_missed_does_not_give_way_to_one_that_repeats(seed: int) -> None:
+    run = local_run("etcd", "a race", seed, overlaps=True)
+    run.finish(jobs=4, budget_s=300)
+    assert [each.subsequence.repeat for each in reports_of(run)][-1] == 1

@@ -14,7 +14,9 @@ from itertools import chain
 
 from winnow.minimize.entries import (
     ALONE,
+    BATCH_SIZE,
     HITS_TO_CERTIFY,
+    Certificate,
     Reported,
     Started,
 )
@@ -106,8 +108,19 @@ class Certifying:
         if (best := self._ledger.best) is None:
             return True
         reported = self._bench.candidates.size_of(best.subsequence), best.subsequence.repeat > 1
-        is_simpler = (trial.size, trial.repeats) < reported
+        is_simpler = (trial.size, trial.repeats) < reported and not self._is_weaker(trial, best)
         return is_simpler and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
+
+    def _is_weaker(self, trial: Trial, best: Certificate) -> bool:
+        """Whether it misses too often to replace a short result that has not missed. Where starts
+        are dear, there are too few replays left to find out what it lacks.
+        """
+        is_good = best.reproduced == BATCH_SIZE and best.events <= FEW_INPUTS
+        if not (is_good and self._bench.effort.are_starts_dear):
+            return False
+        if trial.repeats:
+            return best.subsequence.repeat == 1 or bool(trial.misses)
+        return self._bench.acceptance_of(trial).is_unreliable(trial)
 
     def unreported(self) -> list[Trial]:
         """Returns the traces that have passed their batch, and would improve on the last result."""

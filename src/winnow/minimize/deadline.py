@@ -30,7 +30,9 @@ class Deadline:
         `left_s` seconds. A trace that is hardly quicker does not take a simpler one's place, since
         such estimates rest on one or two replays.
         """
-        certifying, leads = self._certifying, self._bench.evidence.leads
+        certifying, lead = self._certifying, self._bench.lead
+        # Those that are simpler than the lead were passed over because they miss too often.
+        leads = sorted(self._bench.evidence.leads, key=lambda each: each.size < lead.size)
         has_seen_chance = any(each.misses for each in self._bench.first_rounds.leads)
         forms = (self._safest_form(each) if has_seen_chance else each for each in leads)
         hopeful = [it for it in forms if certifying.improves(it) and certifying.may_have_batch(it)]

@@ -1,0 +1,54 @@
+# Measuring searches on real stacks, and the cause of each miss
+
+**The problem.** The aim is a good result for 90% of failures, drawn equally from each planted bug, with four cores and 300 s. It had never been measured. The last two samples were 0 of 2 and 4 of 4.
+
+## The bench was part of the problem
+
+- It passed `-j 4`, which switches off the overlap of sleeping replays, so a batch of Gannet took two turns of 73 s. It now passes nothing, as a user would.
+- Plover was searched with one bug on. It and Tern leave no notes, so each is now fuzzed with one bug on, and searched with all.
+- It prints one line for each search, with a letter for each replay (`bench/found/lines.py`). Most causes below were first seen in those.
+
+```sh
+python -m bench.found collect out/found --subjects gannet gannet-rare gannet-crash osprey osprey-frames osprey-rare plover --seeds 1001-1015
+python -m bench.found minimize out/found --each-bug 3 --cores-each 4 --options='--max-seconds 300' --quick --further 10
+```
+
+## What `7b136cb1` did
+
+These are 26 searches of seeds 1001 to 1008, which were then used for tuning. Four ran at a time on eight cores of a busy machine, each with the default jobs of four cores.
+
+| | Searches | Certified | Median seconds to the first result | Results that repeat |
+|---|---|---|---|---|
+| Gannet | 12 | 12 | 149 | 1 |
+| Osprey | 9 | 9 | 91 | 2 |
+| Plover | 5 | 5 | 51 | 0 |
+
+So getting a certificate was not the gap that we had expected. We audited the 13 that looked most doubtful, by eight replays with only the recorded bug on. Ten came back every time. Two missed once, in four and in eight. The audit of the last was stopped unfinished, but its events are those of another bug.
+Nearly every search that went well had its first hit from its first or second [strong fault](faults-by-their-part.md). Where none fitted, cuts of the recording seldom helped in time. The trouble was all with frames, and none with crashes or masters.
+
+## The causes, and what was done about each
+
+Each form was replayed once, with `python -m bench.found.rewrites`, on the failures that had prompted it. So these figures show that a cause was understood, and not what the change gains on new failures.
+
+| Failure | Cause | Change | After it |
+|---|---|---|---|
+| Osprey-rare 1001, `stale-reply`: **certified with a deaf replica, which is `late-watch`**, and a doubt | Both runs had doubled a write to some queue, 23 s before the harm. That shared mishap excused the news that only the replay had missed | For a frame, only missed news vouches. Missed news of the hurt host needs its like in the recording | The search ends with the recorded race, in 7 events |
+| Gannet 1001 and 1013, `watch-gap` | A follower had missed the routes that the leader made of the news. Routes name a host and not the link, so no deafness was offered for that link. And a leader that is made deaf too writes again, which heals the rest | A key that names the hurt host is tied to the blamed input. `deaf-followers` resets only the followers | The first form hits on both, and on 1004 |
+| Gannet 1001: 6 of its 19 failing replays had another harm | The harm lands at the first switch whose master is stale | Another harm counts if both runs got the same input wrong and missed the same news | Not measured alone |
+| Osprey-rare 1007 | The search had sent a move to another switch, since the port was taken. One master then got both moves, and there was no race | Where masters share the switches, other hosts start out of the way | The first form hits |
+| Osprey-rare 1003 and 1008 | The bug struck, but no frame passed a switch of the stale replica | One more sender starts at the hurt switch | The first form hits |
+| Osprey-rare 1001 and 1008 | The two switches had one master at the start, and two by the time of the race | That master first gives one up | The first form hits |
+| Osprey-rare 1008 | A true hit was refused: after seven quick moves the recording had logged nothing for the last | That is no difference if both runs race, and the subject has a long history | It counts |
+| Osprey-rare 1013 | Harmless missed news put deafness first, and the race was sought for two different hosts | Deafness goes first only for the blamed input. A race is with the same host's last move | Not measured alone |
+| Osprey-frames 1012, `late-watch` | An announcement was held for 8 s, and delivered on a connection that its replica had given up. It was read as heard | It is now missed | The mishap is read, **but no form hits**: two links' returns must be missed together |
+| Osprey-rare 1003 and 1007 | **Polishing made the result worse.** At the time limit the search took the simplest trace, and not its lead. One sure result gave way to a form that repeats, and another to a batch of 3 in 5 | In a hurry the lead goes first. Where starts are dear, a short result that never missed gives way only to a dependable one | See below |
+
+In the model (`python -m bench.searching.one_machine --runs 20`), the last change takes good results with no repeat from 15 to 20 of 20 for a race on etcd, and from 9 to 12 for a bug that comes nine times in ten.
+It costs exactness there: 14 of 20 have just the planted inputs, where 19 had. One more of the 70% bugs is not good. The other seven rows are as they were.
+
+## Wrong guesses, and what failed
+
+- **That the search's schedule was the gap.** It certified 26 of 26. Which fault is offered first, and which hit is believed, decided every miss.
+- **Deafness of all replicas from the derived key on.** It hit for a link's failure, and missed for a switch's return, where the leader lost its answer and wrote again.
+- **A reset of the second switch's channel,** to give it another master. The first replica took it back. A channel that stays down is no better, since then nothing is judged. It must come back after a wait.
+- **Tying the blamed input to any key on the frame's way.** A host's move was then taken for the cause of a missed port.
