@@ -32,9 +32,17 @@ _SCRIPTS = "winnow"  # the folder for frr.sh and its like, beside the target fil
 _KINDS_OF_FRR, _BRIDGES = ("frr", "frrouting"), ("bridge", "ovs-bridge")
 # These have no bearing on a run, or a router has what they ask for anyway.
 _IDLE_KEYS = {"group", "type", "position", "image-pull-policy", "auto-remove", "restart-policy"}
-_IDLE_KEYS |= {"privileged", "cap-add", "enforce-startup-config"}
+_IDLE_KEYS |= {"privileged", "cap-add", "enforce-startup-config", "runtime", "link-apply-mode"}
 _HARMLESS_KEYS = {"ports", "mgmt-ipv6", "memory", "cpu", "cpu-set", "shm-size", "healthcheck"}
-_HARMLESS_KEYS |= {"startup-delay", "wait-for", "dns", "aliases", "user", "credentials"}
+_HARMLESS_KEYS |= {
+    "startup-delay",
+    "wait-for",
+    "dns",
+    "aliases",
+    "user",
+    "credentials",
+    "certificate",
+}
 _OF_THE_CONTAINER = re.compile(r"(/var)?/run(/.*)?|/var/log(/.*)?|(/usr)?/lib/modules")
 _DROPS_THE_DEFAULT = re.compile(r"ip (-[46] )?r\w* del\w* default( via \S+)?( dev eth0)?")
 _KERNELS_TIMERS = re.compile(r"stp_state 1|brctl stp \S+ on|802\.3ad")

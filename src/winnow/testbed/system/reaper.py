@@ -139,7 +139,8 @@ def _enter(entrance: str, libc: ctypes.CDLL) -> None:
         # Such rights are kept only in a user namespace that owns nothing but this network.
         _check(libc.setns(libc.ioctl(namespaces[-1], _NS_GET_USERNS), 0))
     _keep_only(int(kept_rights), libc)
-    if root:
+    # A router stays root even where it need not, since another user cannot read the run's clock.
+    if root and (int(kept_rights) & _CAP_NET_ADMIN or _is_the_only_user()):
         _pretend_to_change_users(libc)
 
 
@@ -212,14 +213,18 @@ def _keep_only(rights: int, libc: ctypes.CDLL) -> None:
             _check(_prctl(libc, _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE, right))
 
 
+def _is_the_only_user() -> bool:
+    with open("/proc/self/uid_map", "rb") as users:  # noqa: PTH123
+        return users.read().split()[2:] == [b"1"]
+
+
 def _pretend_to_change_users(libc: ctypes.CDLL) -> None:
     """Only root can give a namespace more than one user. Without others, an entry point that hands
     a folder to its daemon's user and becomes that would fail. So a seccomp filter lets each call
     that names another user or group succeed, and do nothing.
     """
-    with open("/proc/self/uid_map", "rb") as users:  # noqa: PTH123
-        if users.read().split()[2:] != [b"1"] or os.uname().machine != "x86_64":
-            return
+    if os.uname().machine != "x86_64":
+        return
     load, jump_if_equal, finish, allowed, pretended = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
     own = 0xFFFFFFFF, os.geteuid(), os.getegid()  # the first leaves an id as it is
     # An instruction is its kind, how many to skip if it holds and if it does not, and a value.
