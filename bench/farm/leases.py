@@ -16,17 +16,23 @@ from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm.messages import Audit, Outcome, Replay, Task
 from winnow.farm.model.jobs import CampaignPlan
+from winnow.farm.model.teams import Commission
 from winnow.farm.worker.node import Permit
 
 
-async def _minimize(world: World, number: int, planted: Planted) -> tuple[str, float]:
-    job = await world.submit(standin_trace(planted, f"look{number}", f"run{number}"), str(number))
+async def _minimize(world: World, number: int, planted: Planted, teams: int) -> tuple[str, float]:
+    trace = standin_trace(planted, f"look{number}", f"run{number}")
+    commission = Commission(f"team{number % teams}")
+    receipt = await world.ask(
+        lambda it: it.frontend.submit(trace, str(number), True, "me", commission=commission)
+    )
+    job = str(receipt.job)
     waited_s = await world.until(lambda: not world.job(job).is_open, 1000)
     assert world.job(job).state == "done", world.job(job).reason
     return job, waited_s
 
 
-def measure(machines: int, cores: int, jobs: int, seed: int) -> dict[str, float]:
+def measure(machines: int, cores: int, jobs: int, seed: int, teams: int = 1) -> dict[str, float]:
     world, chance, perform = World(seed), random.Random(seed), StandinPerformer.perform
     tasks: defaultdict[str, list[tuple[object, object, type]]] = defaultdict(list)
 
@@ -46,7 +52,7 @@ def measure(machines: int, cores: int, jobs: int, seed: int) -> dict[str, float]
         plan, seeds = CampaignPlan(TARGET, TOPOLOGY), range(machines * cores)
         await world.ask(lambda it: it.frontend.start_campaign(plan, seeds, 10**4, "key", "me"), 60)
         await asyncio.sleep(5)
-        searches = (_minimize(world, number, plant()) for number in range(jobs))
+        searches = (_minimize(world, number, plant(), teams) for number in range(jobs))
         return world.now_s, dict(await asyncio.gather(*searches))
 
     with patch.object(StandinPerformer, "perform", noted):
@@ -69,6 +75,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=75)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--jobs", type=int, default=40)
+    parser.add_argument("--teams", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     figures = measure(**vars(parser.parse_args()))
     print("; ".join(f"{name} {value:.2f}" for name, value in figures.items()))

@@ -39,8 +39,7 @@ async def test_the_newest_connection_goes_first_and_one_that_has_left_gets_no_ha
 
 def _hello(is_bulk: bool) -> bytes:
     tls, sent = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
-    if is_bulk:
-        _mark_as_bulk(tls)
+    _mark_as_bulk(tls, is_bulk)
     tls.set_alpn_protocols(["http/1.1"])
     with suppress(ssl.SSLWantReadError):
         tls.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="farm").do_handshake()

@@ -115,6 +115,7 @@ class Client:
         self.priority: Priority = "normal"  # of the jobs that this client starts, but for nights
         self._patience_s = patience_s
         self._chosen: str | None = None
+        self._brings_traces = False
         self._spreader = Spreader(self.urls, partial(self._require_ready, to_write=True))
         self._tls = _tls_context(self.urls, authority)
         transport = httpx.HTTPTransport(
@@ -146,8 +147,7 @@ class Client:
 
         `build` is a label for the controller's version, in place of the one that was recorded.
         """
-        if self.priority != "urgent":
-            _mark_as_bulk(self._tls)
+        self._brings_traces = self.priority != "urgent"
         self._send_bundles(_bundles_named_in(trace))
         options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
         return self._post("traces", trace, Receipt, key, priority=self.priority, **options)
@@ -365,6 +365,9 @@ class Client:
         pause_s = 0.1
         while True:
             asked_s = 0.0
+            # One that has heard nothing for half of its patience gives way no longer.
+            can_wait = time.monotonic() < give_up_s - self._patience_s / 2
+            _mark_as_bulk(self._tls, self._brings_traces and can_wait)
             try:
                 return self._try(call)
             except _TryAgainError as error:
@@ -551,11 +554,11 @@ def _tls_context(urls: list[str], authority: str | None) -> ssl.SSLContext:
         raise BadInputError(f"WINNOW_CA_FILE: cannot load {authority}: {error}") from error
 
 
-def _mark_as_bulk(tls: ssl.SSLContext) -> None:
+def _mark_as_bulk(tls: ssl.SSLContext, is_bulk: bool) -> None:
     """Lets others go first while a coordinator has more new connections than it can take."""
 
     def offer(protocols: Iterable[str]) -> None:
-        ssl.SSLContext.set_alpn_protocols(tls, [*protocols, BULK_PROTOCOL])
+        ssl.SSLContext.set_alpn_protocols(tls, [*protocols, *[BULK_PROTOCOL] * is_bulk])
 
     # httpx names its protocols anew for each connection, and has no option for further ones.
     tls.set_alpn_protocols = offer  # type: ignore[method-assign,assignment]

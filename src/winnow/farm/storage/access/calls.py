@@ -210,7 +210,8 @@ class Caller:
         self._serving: set[StoreAddress] = set()  # as of their last reports
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=trust),
+            # No limit, since each store's idle WebSockets would count against it.
+            connector=aiohttp.TCPConnector(ssl=trust, limit=0),
             headers={
                 "Authorization": f"Bearer {access.ledger_secret}",
                 PROTOCOL_HEADER: str(PROTOCOL),
