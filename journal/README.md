@@ -197,6 +197,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
+- [Eight teams, eight hours, and a crowd of new clients](eight-teams-and-eight-hours.md)
 - [An idle farm](an-idle-farm.md)
 - [Beginning on one server](beginning-on-one-server.md)
 - [Messages that can roll](messages-that-can-roll.md)

@@ -25,4 +25,6 @@ The sweep would also race with an upload of the same bytes. Only a trace has mar
 The fourth needs every path that names a blob to write a mark first, which adds a write to the ledger for each replay's log. The fifth cannot be excluded by any test of today's records.
 `bench/alternatives/junk_sweep.py` is a dry run over the simulated tests. In the four tests of replay jobs that it was run on, two machines die in three, and it chose 55 of the 498 blobs that workers had saved and none of the 53 submitted traces. It was not run on nights or on a real farm. We did not adopt the sweep.
 
+**Uploads that break off** leave nothing on a store: the draft in `blobs/arriving/` goes when the upload ends, or at the next start. A bucket needs the lifecycle rule that the manual names.
+
 **Test.** `tests/farm/records/test_trace_registry.py::test_junk_that_a_worker_has_written_goes_with_the_retention`, which is expected to fail.
