@@ -38,6 +38,7 @@ With two to a core, on a busier machine, eight replays then took 16.6 to 17.4 s,
 **What lost.** When many threads stop at once, asking for each by its id gained nothing: the dear walks are those that find no stop.
 
 Correct builds of both controllers were given 25 shortened or overlapped traces of the fresh seeds, 23 of them on 400 switches. All were judged, and none had a violation.
+Thirteen failures that the fuzzer found in Kestrel on 400 switches, with fresh seeds, were replayed in turns: 34 hits in 40 before, and 37 in 40 after.
 
 ## The start
 
