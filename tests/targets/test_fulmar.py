@@ -42,6 +42,7 @@ def test_a_lost_set_breaks_the_intent(tmp_path: Path) -> None:
     violation = run(tmp_path, target, drop, LINK_DOWN).summary.violation
     assert violation and violation.invariant == "intent"
     assert violation.witnesses[0].text.startswith("Switch 1 has ")
+    assert violation.witnesses[0].place.endswith("/next-hop/interface-ref/config/interface")
 
 
 def test_an_intent_that_is_never_written_gives_no_verdict(tmp_path: Path) -> None:

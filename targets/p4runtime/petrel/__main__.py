@@ -9,14 +9,18 @@ from petrel.cluster import Cluster
 from petrel.routes import Fabric
 from petrel.switches import SwitchKeeper
 
+_CALLS_AT_ONCE, _PAUSE_S = 10, 0.2
+
 
 async def lead(cluster: Cluster, arguments: argparse.Namespace) -> None:
     fabric = Fabric(arguments.topology, cluster)
     listed = (each.split("=") for each in arguments.switches.split(",") if each)
     async with asyncio.TaskGroup() as group:
-        for number, address in listed:
+        for started, (number, address) in enumerate(listed, 1):
             keeper = SwitchKeeper(int(number), address, arguments.p4info, fabric, cluster)
             group.create_task(keeper.run())
+            if started % _CALLS_AT_ONCE == 0:  # or the handshakes would hold the heartbeats up
+                await asyncio.sleep(_PAUSE_S)
 
 
 async def main() -> None:

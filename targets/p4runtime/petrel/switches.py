@@ -16,7 +16,7 @@ from petrel.routes import Action, Entries, Fabric, Key
 _REDIAL_S, _HANDSHAKE_S = 0.2, 10.0
 _BATCH_S = 0.02  # the reports of one failure come from several switches
 # A switch that has lost power does not say so. The next request finds that out.
-_POLL_S = 1.0
+_POLL_S, _MOST_POLLS_A_SECOND = 1.0, 40
 _ARP = 0x0806
 
 
@@ -65,8 +65,9 @@ class SwitchKeeper:
             self._wakeup.set()
             while switch.is_up and not self._is_deposed():
                 await (self._write() if self._wakeup.is_set() else self._poll())
+                poll_s = max(_POLL_S, len(self._fabric.wakeups) / _MOST_POLLS_A_SECOND)
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(_POLL_S):
+                    async with asyncio.timeout(poll_s):
                         await self._wakeup.wait()
 
     def _is_deposed(self) -> bool:

@@ -128,6 +128,9 @@ class Checker:
                 by_the_tables = witnesses_of(network.paths.losses(network.blame))
                 return by_the_tables or witnesses_of(_real_losses(network))
         complaint = _ask(name, self._custom[name], NetworkView(network))
+        if name == INTENT and (leaf := re.search(r" at (/\S+), and ", complaint or "")):
+            # Which entry is stale, and whether it is wrong, missing or extra, is up to chance.
+            return (Witness("custom", re.sub(r"\[.*?\]", "", leaf[1]), complaint or ""),)
         # The numbers are masked, because a replay may meet the same fault at other switches.
         return (Witness("custom", re.sub(r"\d+", "#", complaint), complaint),) if complaint else ()
 

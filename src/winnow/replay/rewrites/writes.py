@@ -4,7 +4,7 @@
     rewritten   the writes for its failure are held, and it comes back meanwhile
 
     recorded    a switch's connection breaks just as the controller is about to write to it
-    rewritten   the next write to that switch is dropped, which breaks the connection
+    rewritten   the break comes right with the change, and lasts until the write is due
 
 In the first, the news has often been delivered before the write was sent, and was only read after
 it. No ordering of the recording then shows the race.
@@ -18,7 +18,7 @@ from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, before
 from winnow.trace.scenarios.kinds import plain_kind_of
-from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Selector
 
 _MOST_CHANGES = 3
 
@@ -26,7 +26,7 @@ _MOST_CHANGES = 3
 def unanswered_write(recording: FailedRun) -> Iterator[Rewrite]:
     """Offers the second accident if the last burst has it, and otherwise the first."""
     if recording.target.protocol.answers_writes and _suspects(recording):
-        yield from list(_lost_write(recording)) or _news_during_a_write(recording)
+        yield from list(_unsent_write(recording)) or _news_during_a_write(recording)
 
 
 def _suspects(recording: FailedRun) -> set[int]:
@@ -43,21 +43,21 @@ def _may_lose_a_write(recording: FailedRun, step: PastInput) -> bool:
     return is_break and (step.is_at_master or not recording.has_masters)
 
 
-def _lost_write(recording: FailedRun) -> Iterator[Rewrite]:
+def _unsent_write(recording: FailedRun) -> Iterator[Rewrite]:
     suspects, last_burst = _suspects(recording), recording.steps[-1].burst
     for fault in recording.recent:
         is_fresh = (fault.recovery or fault).burst == last_burst
         if not (is_fresh and fault.line.switch in suspects and _may_lose_a_write(recording, fault)):
             continue
-        write = Selector(fault.line.switch, "to-switch", recording.target.protocol.entry_write)
         changes = (it for it in recording.met_by(fault) if it.is_change)
         # A switch's own reboot brings it no write.
         others = [it for it in changes if it.line.port or it.line.switch != fault.line.switch]
         for change in others[:_MOST_CHANGES]:
-            calm = [SETTLE] if change.failure else []
-            extras = before(change.number, *calm, Line("drop", selector=write))
-            inputs = numbers_of((change.failure, change))
-            yield Rewrite("lost-write", inputs, extras, replaces=fault.pair)
+            inputs = numbers_of((change.failure, change, fault, fault.recovery))
+            calm = before(min(change.number, fault.number), *([SETTLE] if change.failure else []))
+            ends = filter(None, [fault.recovery])
+            waits = tuple(Edge("wait", end.number, seconds=recording.moment_s) for end in ends)
+            yield Rewrite("unsent-write", inputs, calm, waits)
 
 
 def _news_during_a_write(recording: FailedRun) -> Iterator[Rewrite]:

@@ -83,4 +83,6 @@ def matched_depth(pattern: Path, path: Path, start: int = 0) -> int | None:
 
 
 def selected(pattern: Path, leaves: Leaves) -> Leaves:
+    if pattern in leaves:  # clients subscribe to each of hundreds of ports by its own path
+        return {pattern: leaves[pattern]}
     return {path: it for path, it in leaves.items() if matched_depth(pattern, path) is not None}
