@@ -95,7 +95,7 @@ Wrong guesses:
 - **A pipeline is more than its tables.** The first real program that was read, finsy's `hello.p4`, floods ARP in its `apply` block, and its P4Info has no trace of that or of `default_action = drop`. Hence `first` and `defaults`, and no verdict while a default is unknown. All 17 P4Infos in finsy's repository are accepted.
 - **A static route at first lowered the TTL.** A loop was then reported as a blackhole with a path of 64 hops. The devices now leave the TTL alone.
 - **`forward` no longer drops a frame at its ingress port.** That is OpenFlow's rule, and not P4's. The trigger of `lost-wakeup` became a loop.
-- **The dropped write was the wrong strong fault.** In the recordings that were read, the write had never left the controller: its connection was gone when it called. A replay with a `drop` has the circumstance `write-lost`, which those lack, so its hits were rightly set aside as another bug. The rule now keeps the recorded break, right beside the change, and only makes it last. A form that held the write until the break fitted none of the 14 recordings of that bug, and was removed.
+- **The dropped write was the wrong strong fault.** In the recordings that were read, the write had never left the controller: its connection was gone when it called. A replay with a `drop` has the circumstance `write-lost`, which those lack, so its hits were rightly set aside as another bug. The rule now keeps the recorded break, right beside the change, and only makes it last. A form that held the write until the break fitted none of the 16 recordings of that bug, and was removed.
 - **Violations of `intent` were first told apart by their whole sentence.** A replay in which a route was wrong then did not count for a recording in which it was missing, and one search had no hit in 150 s. Now only the leaf's path counts, without its keys.
 - **A subscription scanned all of a device's leaves for each of its paths.** finsy names each port, and a spine of `leaf-spine:400` has 396. Winnow then used 34 of the run's first 40 s, and the run never began. A path that is a leaf is now looked up.
 
@@ -107,13 +107,17 @@ All on two cores of a busy machine, with one core for each run, and on `leaf-spi
 |---|---|---|
 | `winnow check` | passes | passes |
 | Fuzzing with the bugs off, seeds 1 to 6, 25 s each | clean, with 5,198 inputs | clean, with 6,258 inputs |
+| The same on `fat-tree:16`, `ring:6` and `mesh:4`, 30 s each | clean, with 3,350 inputs | clean, with 3,371 inputs |
+| `winnow fixed`, for one result of `lost-wakeup` | fixed, in 236 s | fixed, in 157 s |
 | Good results before the last three changes above, with `--max-seconds 90` | 1 of 2 | 1 of 3 |
 | Good results after them, on fresh seeds, with `--max-seconds 150` | 2 of 3 (seeds 62001, 62002 and 62004) | 5 of 6 (seeds 63001 to 63006), of which one repeats its events |
 
 The searches were `python -m bench.found minimize DIR --quick --further 10`, so a good result came back in 9 of 10 replays that skip idle time (18 of 20 in the row before). That audit is lighter than the usual one in real time, and the searches had half the usual time or less. The two rows differ in seeds and limits, so they do not show what each change gains.
 Petrel's miss came back in 3 of 5 replays. Fulmar's had reached 7 inputs, and was being certified when its time ran out. No fresh failure was of `deposed-write`. The one that was searched earlier kept 64 events.
 
-A scripted failure of two inputs on `leaf-spine:400`, of Petrel with one replica, took 24 s to record. A farm with one worker, all on one core, certified it on 5 switches after 19 replays, within 200 s. With three replicas on one core Petrel's leader kept losing its office, and that run never settled.
+The samples and the rules were tuned on seeds 61001 to 61009, and on Fulmar's 62001.
+
+A scripted failure of two inputs on `leaf-spine:400`, of Petrel with one replica, took 24 s to record. A farm with one worker, all on one core, certified it on 5 switches after 19 replays, within 200 s. With three replicas it took 21 s to record, once Petrel paced its first calls. Before that, its leader kept losing its office.
 
 ### What stands in the way
 
