@@ -42,6 +42,37 @@ Of 30 ways to save one lab, 20 gave the same target, and one with old Macs' line
 
 A shipped case showed a false alarm on the way: `prepare` made a router's VXLAN device, a reboot took it away, and correct FRR was blamed. `prepare` now runs at each boot.
 
+## What fuzzing found
+
+Runs of a minute each, on one core, on `leaf-spine:4` and `ring:4`, or on a lab. That is far from the hour for each fabric that we wanted.
+
+| Fabric | Minutes | Failures |
+|---|---|---|
+| FRR 8.4, OSPF | 13 | 1: zebra's "assertion (dest) failed" |
+| IS-IS | 13 | 1: the same abort. 1 run had no verdict |
+| Unnumbered BGP | 13 | 1: a session that never comes back |
+| EVPN | 12 | none |
+| OSPFv3 | under 1 | 1: a loop |
+| BIRD 2.0.12, OSPF | 7 | 3, each with "Cannot find next hop for LSA". 1 run had no verdict |
+| Three public labs on FRR 8.4 | 12 | none |
+| One on FRR 10.3, with OSPF | 2 | 1: a router lacks a route that its neighbour has through it |
+
+Both runs with no verdict had a probe come out late, just after a link had come up. We take it that the kernel had queued it behind an ARP request that went into the dead link, which Winnow never saw. Such a router is now excused, as one with a request that was seen always was. We did not reproduce that by itself.
+
+In the unnumbered case, `vtysh` showed that zebra knew the neighbour's address, while bgpd had "(unspec)" and stayed idle. BIRD's adjacencies came back before it had renewed its own LSA, and it computed no routes again. For the two OSPF failures of FRR we only saw that the daemons' own routes stayed wrong with all adjacencies up. None was tried without Winnow, or looked up in its project's tracker.
+
+Searches had one core, which they shared:
+
+| Bug | Inputs | Time | Certified |
+|---|---|---|---|
+| FRR's report 22623, of graceful restart, from a scenario | 3, and no fewer | 2.5 minutes | 5 of 5 |
+| zebra restarted alone, which was known | 151 to 2 | 4.6 minutes | 5 of 5 |
+| BIRD's next hop | 232 to 10 | 19 minutes | 5 of 5, when its time ran out |
+| The unnumbered session | The fuzzer's trace never came back in 24 replays. A scenario with its last inputs went from 115 to 7 | 20 minutes | No: 3 of 6 |
+| zebra's abort | 480 to 15 | 15 minutes | No: stopped |
+
+The last three are races inside a daemon, so they need many rounds, and a certificate plays those in real time.
+
 ## Size
 
 `python -m bench.routers`, on one core of a busy machine, once each:

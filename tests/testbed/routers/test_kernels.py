@@ -375,6 +375,18 @@ def test_ipv6_is_judged_by_its_own_packets(
     assert not witness or traffic in witness.text or kind == "loop"
 
 
+def test_a_bridge_that_waits_for_the_kernels_stp_is_not_blamed_in_skipped_time(
+    tmp_path: Path,
+) -> None:
+    bridge = "ip link add br0 up type bridge stp_state 1"
+    script = (
+        bridge
+        + "{% for it in links + edge_ports %}; ip link set {{ it[1] }} master br0{% endfor %};"
+    )
+    with pytest.raises(ControllerError, match="runs STP or LACP"):
+        run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
+
+
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:
     script = f"{TUNNEL}; ip route add default via 192.0.2.{{{{ 3 - switch }}}} table 7; "
     violation = run(

@@ -242,6 +242,10 @@ class RouterKernel:
         finally:
             self._namespaces.change_settings(number, strict)
 
+    @property
+    def has_timers(self) -> bool:
+        return any(each.has_timers for each in self._interfaces.values())
+
     def rate_limits_period_s(self) -> float:
         has_tunnels = not {it.kind for it in self._interfaces.values()} <= _NO_TUNNELS
         return longest_period_s(self.inside, has_tunnels)

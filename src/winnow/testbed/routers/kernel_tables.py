@@ -21,6 +21,7 @@ _NEW_NEIGHBOUR, _DELETE_NEIGHBOUR, _GET_NEIGHBOUR = 28, 29, 30
 _MESSAGE_HEADER_BYTES, _KIND_OF_ATTRIBUTE = 16, 0x3FFF
 _LINK = struct.Struct("=4xiI4x")  # its index and its flags
 _MAC, _MASTER, _LINK_INFO, _KIND, _UP = 1, 10, 18, 1, 0x1
+_KINDS_DATA, _WITH_TIMERS = 2, {"bridge": (5, 1), "bond": (1, 4)}  # `stp_state 1`, `mode 802.3ad`
 _ADDRESS, _PEER_ADDRESS, _LOCAL_ADDRESS = struct.Struct("=4xi"), 1, 2
 _ROUTE = struct.Struct("=BBxxBxxBI")  # the family, the prefix's length, the table, the kind, flags
 _DESTINATION, _INTERFACE, _METRIC, _NEXT_HOPS, _TABLE, _NEXT_HOP_ID = 1, 4, 6, 9, 15, 30
@@ -41,6 +42,7 @@ class Interface(NamedTuple):
     mac: bytes
     kind: str  # such as "bridge"
     master: int
+    has_timers: bool  # it runs STP or LACP
 
 
 class NextHop(NamedTuple):
@@ -109,9 +111,12 @@ def interfaces(kernel: socket.socket) -> dict[int, Interface]:
     for link in ask(kernel, _GET_LINK, DUMP, bytes(_LINK.size)):
         index, flags = _LINK.unpack_from(link)
         details = attributes_in(link[_LINK.size :])
-        kind = attributes_in(details.get(_LINK_INFO, b"")).get(_KIND, b"")[:-1].decode()
+        info = attributes_in(details.get(_LINK_INFO, b""))
+        kind = info.get(_KIND, b"")[:-1].decode()
+        setting, timed_value = _WITH_TIMERS.get(kind, (0, -1))
+        has_timers = _number(attributes_in(info.get(_KINDS_DATA, b"")), setting) == timed_value
         mac, master = details.get(_MAC, b""), _number(details, _MASTER)
-        found[index] = Interface(bool(flags & _UP), mac, kind, master)
+        found[index] = Interface(bool(flags & _UP), mac, kind, master, has_timers)
     return found
 
 

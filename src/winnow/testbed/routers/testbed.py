@@ -43,6 +43,10 @@ _LIMITED = (
     "That may be only because router {} limits the rate of packets, and Winnow sends its own at "
     "once (lift that limit, or take that kind of packet out of `traffic`)"
 )
+_TIMED = (
+    "That may be only because the kernel of router {} runs STP or LACP, whose timers are not "
+    "skipped (use --real-time)"
+)
 _MAY_HIDE_A_LEAK = (
     "router {} may have dropped a forbidden packet only for a rate limit that Winnow cannot wait "
     "out, which would hide a leak (lift that limit, or let it pass a packet a second)"
@@ -262,6 +266,9 @@ class RouterTestbed(Testbed):
     def require_a_fair_network(self, failure: str) -> None:
         if neighbour_overflows(self._outside) > self._overflows:
             raise ControllerError(f"{failure}. {_NO_ROOM_FOR_NEIGHBOURS}", Reason.UNCONFIRMED)
+        timed = next((number for number, it in self._kernels.items() if it.has_timers), None)
+        if timed and self.poller.skipped_s and not self._crashed:
+            raise ControllerError(f"{failure}. {_TIMED.format(timed)}", Reason.UNCONFIRMED)
         if not self._crashed and (
             router := self._probes.doubted_loss or self._router_with_a_rate_limit()
         ):
