@@ -36,3 +36,8 @@ A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is o
 ## A steered bug that is rare
 
 Without its seed the old build must fail seven times, and that was given up at a rate of one in six. It is now given up at one in thirty. The bound holds at any rate, so this costs only replays: 84 pairs at one in twelve.
+
+## Why the true fix of `tenth-move` was inconclusive
+
+It had been so [now and then](what-the-fixes-cost.md#true-fixes), for a loop when its waits are shortened. That is another of Kestrel's bugs: the fixed build had it in 5 of 14 such replays, the old one in 7, and one with no bugs in none.
+But the old build went on to the sought black hole in 5 of those 7, and a hit kept no record of what it had passed. So the loop often seemed new. A neighbour's hit now names all that it has passed. To name only the first was not enough, since the same loop is next seen as a black hole.

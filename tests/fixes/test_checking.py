@@ -11,6 +11,7 @@ from winnow.fixes.pairs import PairedReplays
 from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.outcome import Reason
+from winnow.trace.violation import Violation
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
@@ -209,6 +210,24 @@ def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unst
             (trial.old if is_old else trial.new).append(HIT if is_hit else CLEAN)
     assert check.report().verdict == verdict
     assert len(unsteered.new) <= min(7 * one_in, 99)
+
+
+@pytest.mark.parametrize(("on_the_way", "verdict"), [((CRASH,), "fixed"), ((), "inconclusive")])
+def test_another_bug_that_the_old_builds_hits_have_passed_is_no_doubt(
+    on_the_way: tuple[Violation, ...], verdict: str
+) -> None:
+    result = PairedReplays("result", RECORDED)
+    hurried = PairedReplays("hurried", RECORDED, result)
+    check = BugCheck([result, hurried], Assurance())
+    of_hurried = {
+        True: Attempt("reproduced", "", on_the_way=on_the_way),
+        False: Attempt("missed", "", violation=CRASH, is_played_out=True),
+    }
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            attempt = of_hurried[is_old] if trial is hurried else HIT if is_old else CLEAN
+            (trial.old if is_old else trial.new).append(attempt)
+    assert check.report().verdict == verdict
 
 
 def test_each_ordering_of_a_result_must_meet_its_message() -> None:

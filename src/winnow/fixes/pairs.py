@@ -174,7 +174,11 @@ class PairedReplays:
         """Lists the replays in which the new build went wrong as the old one never did here, and
         in a way that may be the same bug in another guise.
         """
-        old = [each for each in self.of_old if not self._may_be_the_bug(each)]
+        # Another bug that comes before this one shows in a miss of the new build, and would stay
+        # behind every hit of the old one.
+        passed = (each for hit in hits_among(self.of_old) for each in hit.on_the_way)
+        ends = (*self.of_old, *(Attempt("missed", "", violation=each) for each in passed))
+        old = [each for each in ends if not self._may_be_the_bug(each)]
         suspects = filter(self._is_suspect, self.of_new)
         troubles = [each for each in suspects if not evidence.is_known(each, old)]
         # Among hundreds of replays with odd timing, one may go unjudged by chance. It is replaced.

@@ -291,7 +291,8 @@ class ReplayPlayer(Player):
             # Invariants are not checked during a wait, but this harm came with the last change.
             seen_s = min(seen_s, self._testbed.changed_s)
         late_s = round(max(seen_s - self._last_input_s, 0.0), 3)
-        attempt = replace(attempt, late_s=late_s)
+        on_the_way = tuple(self._passed) if self._plan.is_neighbour else ()
+        attempt = replace(attempt, late_s=late_s, on_the_way=on_the_way)
         listed = [each for each in self._plan.edges if each.edge.rule != "gap"]
         if len(listed) > MAX_LISTED_EDGES:
             return attempt
