@@ -39,7 +39,7 @@ A crash with no stack is never matched. Its entry goes by its inputs in words, w
 - A match counts as a witness for its look-alikes, as a result does.
 - **A failure that two bugs explain is matched by itself,** up to 1,000 of one signature, for 40 replays each (`nights/disputes.py`). [A majority](bugs/duplicates-were-filed-by-a-majority.md) still files nothing. With more replays these would found spare entries, as every late search tends to.
 - Witnesses may have half as many places as there are workers, where they had a thirtieth. With a fifth, a simulated flood on 16 workers sorted 114 of 735.
-- Fuzzing keeps 30% while anything waits to be sorted, until the searches have had two worker-hours. A long night still fuzzes for four fifths of its time.
+- Fuzzing keeps 30% while anything waits to be sorted, until the searches have had 90 worker-minutes. After that it keeps half for the rest of the first ten minutes, since 600 workers use that up in 13 s. A long night still fuzzes for four fifths of its time.
 
 ## Entries
 
@@ -64,3 +64,7 @@ Gannet is meant to be the blind test of this, but its table of bugs was read whi
 
 **On so small a farm, matches change nothing.** The night had 2,100 worker-seconds, and the first result of each bug takes 30 to 170 or more. Four first searches were still open at its end, after 130 replays each, though three of them were down to two or three inputs.
 That night was made before failures that two bugs explain were matched.
+
+## On 600 workers
+
+**The question.** Five cores cannot pay for the first result of each bug, so they cannot show what matches gain. With the first results in hand, is under 5% left unsorted, and how many entries do the further searches found? And does a night that loses a zone now end on time, with every trace that a living worker had?

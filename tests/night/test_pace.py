@@ -6,7 +6,7 @@ NIGHT_S = 3600
 def test_a_night_in_which_new_bugs_never_stop_coming_still_fuzzes_most_of_the_time() -> None:
     searched = fuzzed = 0.0
     for second in range(round(fuzzing_seconds(NIGHT_S))):
-        share = fuzzing_share(True, searched, second / NIGHT_S, 25 * second)
+        share = fuzzing_share(True, searched, second / NIGHT_S, 25 * second, second)
         searched, fuzzed = searched + (1 - share) / NIGHT_S, fuzzed + share / NIGHT_S
     assert fuzzed > 0.7
 
@@ -14,7 +14,7 @@ def test_a_night_in_which_new_bugs_never_stop_coming_still_fuzzes_most_of_the_ti
 def test_a_night_of_eight_hours_fuzzes_for_four_fifths_of_it_whatever_it_finds() -> None:
     night_s, searched, fuzzed = 8 * 3600, 0.0, 0.0
     for second in range(round(fuzzing_seconds(night_s))):
-        share = fuzzing_share(True, searched, second / night_s, 25 * second)
+        share = fuzzing_share(True, searched, second / night_s, 25 * second, second)
         searched, fuzzed = searched + (1 - share) / night_s, fuzzed + share / night_s
     assert fuzzed > 0.8
 
@@ -26,3 +26,10 @@ def test_only_a_possible_new_bug_lowers_the_share_of_the_fuzzing() -> None:
 
 def test_no_new_bug_lowers_the_share_of_the_fuzzing_in_the_first_minutes() -> None:
     assert fuzzing_share(True, 0, 0, spent_s=300) == fuzzing_share(False, 0, 0, spent_s=300)
+
+
+def test_a_short_night_gives_its_first_searches_what_they_need_on_a_farm_of_any_size() -> None:
+    assert fuzzing_share(True, 0.3, 0.8, 5 * 300, 300) < fuzzing_share(
+        True, 0.3, 0.8, 600 * 300, 300
+    )
+    assert fuzzing_share(True, 0.3, 0.8, 600 * 300, 300) == 0.5

@@ -1,5 +1,7 @@
 """How a long fuzzing job (a night) divides its time between fuzzing and minimizing."""
 
+import math
+
 # The end of a night is kept free of fuzzing, so that what it found last can still be certified.
 _RESERVE_SHARE, _LONGEST_RESERVE_S = 0.1, 900.0
 # A shift is one worker's stretch of fuzzing. It hands in failures as it goes, but shares what it
@@ -11,7 +13,9 @@ _UNREPORTED_SHARE = 0.03
 _USUAL_FUZZING_SHARE, _LEAST_FUZZING_SHARE = 0.9, 0.5
 # What it takes to list a dozen bugs does not shrink with the night. So until its searches have had
 # this much, fuzzing keeps only a small share while any failure waits to be sorted.
-_FIRST_SEARCHES_WORKER_S, _SHARE_BESIDE_THE_FIRST_SEARCHES = 7200.0, 0.3
+_FIRST_SEARCHES_WORKER_S, _SHARE_BESIDE_THE_FIRST_SEARCHES = 5400.0, 0.3
+# A large farm finds all its common bugs at once, so the allowance binds only after this long.
+_FIRST_MINUTES_S = 600.0
 # The part of all the night's worker time that searches may have used, at its start and at its end.
 _FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.07, 0.15
 # Most bugs turn up in this much of the workers' time, so searches do not yet cut into it. On 25
@@ -44,7 +48,13 @@ def shift_length_s(elapsed_s: float, workers: int) -> float:
     return min(max(_SHIFT_SHARE * elapsed_s, shortest_s), max(_LONGEST_SHIFT_S, shortest_s / 2))
 
 
-def fuzzing_share(has_new_failures: bool, searched: float, elapsed: float, spent_s: float) -> float:
+def fuzzing_share(
+    has_new_failures: bool,
+    searched: float,
+    elapsed: float,
+    spent_s: float,
+    elapsed_s: float = math.inf,
+) -> float:
     """The share of the workers that goes on fuzzing, however many failures wait to be minimized.
 
     A failure that may be a new bug, or that would sort others, should not wait. So minimizing may
@@ -57,4 +67,5 @@ def fuzzing_share(has_new_failures: bool, searched: float, elapsed: float, spent
         return _USUAL_FUZZING_SHARE
     if searched * spent_s < _FIRST_SEARCHES_WORKER_S * elapsed:
         return _SHARE_BESIDE_THE_FIRST_SEARCHES
-    return _LEAST_FUZZING_SHARE if searched < allowance else _USUAL_FUZZING_SHARE
+    is_allowed = searched < allowance or elapsed_s < _FIRST_MINUTES_S
+    return _LEAST_FUZZING_SHARE if is_allowed else _USUAL_FUZZING_SHARE

@@ -93,6 +93,11 @@ def test_a_plain_result_that_has_joined_an_entry_finds_it_again_in_the_next_buil
     assert entry_for(known, result("c", HELPED, 5, build=TOMORROW)) is None
 
 
+def test_where_one_walk_has_led_says_nothing_of_the_next_result_with_that_pattern() -> None:
+    known = knowing(result("a", HELPED, 5, pattern=pattern_of(RACE)))
+    assert entry_for(known, result("b", HELPED, 5, build=TOMORROW)) is None
+
+
 def test_a_crash_with_no_stack_is_matched_with_nothing() -> None:
     crash = result("a", Diagnosis("crash", "status 1"))
     assert not knowing(crash).by_trigger(crash)

@@ -53,8 +53,8 @@ class KnownResults:
         if all(each.own_pattern != result.own_pattern for each in alike):
             alike.append(result)
         # A bug's plainest trigger comes in every build, and must find the entry that it has joined.
-        others = (it for it in self._of_violation(job) if it.listed_pattern == job.pattern)
-        if all(len(trigger) <= len(each.trigger) for each in others):
+        founders = [it for it in self._of_violation(job) if it.own_pattern == job.pattern]
+        if founders and all(len(trigger) <= len(each.trigger) for each in founders):
             self._joined.setdefault((job.project, result.own_pattern), job.pattern)
 
     def by_trigger(self, job: Job) -> dict[Trigger, list[KnownResult]]:

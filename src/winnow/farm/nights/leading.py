@@ -451,7 +451,8 @@ class Nights:
             elapsed = (self._storage.ledger.unix_s() - job.submitted_unix_s) / length_s
             sorter = self._triage.of(job.team).sorter
             has_new = any(map(sorter.is_waited_for, failures))
-            shares.append(fuzzing_share(has_new, searched, elapsed, elapsed * length_s * workers))
+            elapsed_s = elapsed * length_s
+            shares.append(fuzzing_share(has_new, searched, elapsed, elapsed_s * workers, elapsed_s))
             shares.append(1 - 1 / max(workers, 2))  # a small farm leaves searches a whole worker
         return min(shares, default=0.0)
 

@@ -31,6 +31,7 @@ from itertools import islice
 from statistics import fmean
 from typing import NamedTuple, TypeVar
 
+from winnow.diagnosis.pattern import is_a_nameless_crash
 from winnow.farm.bugs.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job
 from winnow.farm.model.teams import within
@@ -481,6 +482,8 @@ class Backlog:
 
     def is_worth_a_match(self, like: Job) -> bool:
         """Whether results of two patterns explain such failures, and one more may get a job."""
+        if like.first_guess is None or is_a_nameless_crash(like.first_guess):
+            return False
         key = look_alikes_of(like)
         patterns = {*map(self._pattern_of.get, self._explanations.of(key, like.traits))}
         return len(patterns) > 1 and len(self._piles[key].disputed) < MOST_DISPUTED
