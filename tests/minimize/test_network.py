@@ -83,3 +83,17 @@ def test_a_small_network_keeps_the_host_whose_address_a_drop_looks_for() -> None
     assert host.switch not in network.fewest([Line("drop", selector=Selector(contains="update"))])
     for selector in (Selector(hex=host.mac.replace(":", "")), Selector(contains=f'/{host.name}"')):
         assert host.switch in network.fewest([Line("drop", selector=selector)])
+
+
+@pytest.mark.parametrize("spines", [2, 3, 4])
+def test_a_link_with_equal_ways_round_gets_more_routes_than_there_are_ways(spines: int) -> None:
+    """A controller that picks one of them at random would otherwise often leave the link unused."""
+    topology = load_topology("leaf-spine:400")
+    host, graph = topology.hosts[0], graph_of(topology)
+    dead, *others = sorted(graph[host.switch])[:spines]
+    bare = sorted(set(graph[dead]) - {each.switch for each in topology.hosts})
+    lines = [Line("link-down", a=spine, b=leaf) for spine, leaf in zip(others, bare, strict=False)]
+    network = SwitchPicker(topology, Witness("dead-link", f"link {dead}-{host.switch}", ""))
+    kept = network.fewest([*lines, Line("link-down", a=dead, b=host.switch)])
+    homes = {each.switch for each in topology.hosts if each.tenant == host.tenant} & kept
+    assert len(homes - {host.switch}) == 2 * spines - 2

@@ -9,6 +9,8 @@ Say that frames are sent onto link 7-3 after it has failed:
 The way round is made longer than the route wherever the topology allows it. A controller that picks
 among equal paths at random then has no choice, and the link is in use in every replay. So the
 smaller network often reproduces the bug more reliably, and needs no input that only steered a path.
+Where equal paths cannot be avoided, as between the leaves of two spines, more hosts are kept, so
+that one of their routes takes the link.
 """
 
 import re
@@ -111,11 +113,14 @@ class SwitchPicker:
         """
         if not self._place or self._witness.kind not in ("dead-link", "dead-switch"):
             return []
+        return self._best_route(self._tenants(lines), tuple(_in_force(lines)))
+
+    def _tenants(self, lines: Sequence[Line]) -> Tenants:
         moved_to = {line.host: line.switch for line in lines if line.do == "host-move"}
         tenants: dict[str, set[int]] = {}
         for host in self._topology.hosts:
             tenants.setdefault(host.tenant, set()).add(moved_to.get(host.name) or host.switch)
-        return self._best_route(tuple(map(frozenset, tenants.values())), tuple(_in_force(lines)))
+        return tuple(map(frozenset, tenants.values()))
 
     def _find_best_route(self, tenants: Tenants, faults: tuple[Line, ...]) -> list[int]:
         routes = self._routes(tenants)
@@ -163,7 +168,22 @@ class SwitchPicker:
                 bridge = _shortest(graph, min(island), apart - island, free=island)
                 kept.update(bridge)
                 apart -= set() if bridge else island
-        return kept
+        return kept | self._further_homes(route, kept, lines) if len(route) > 2 else kept
+
+    def _further_homes(self, route: list[int], kept: set[int], lines: Sequence[Line]) -> set[int]:
+        """The switches of further hosts that could take the place of one end of the dead route:
+        one if a controller has two equally short ways to choose from, and two for each further one.
+        """
+        small = {each: self._graph[each] & kept for each in kept}
+        ways = max(
+            sum(0 < len(_shortest(small, it, {far}, {near})) < len(route) for it in small[near])
+            for near, far in ((route[0], route[-1]), (route[-1], route[0]))
+        )
+        ends = (route[0], route[1]), (route[-1], route[-2])
+        beside = _beside(self._graph, (inner for end, inner in ends if end not in self._place))
+        tenant = max(self._tenants(lines), key=lambda each: len(each & {route[0], route[-1]}))
+        homes = sorted((tenant & beside) - {*route}, key=lambda each: (each not in kept, each))
+        return {*homes[: max(2 * ways - 3, 0)]}
 
     def _without_faults(self, lines: Sequence[Line]) -> Graph:
         graph = dict(self._graph)
