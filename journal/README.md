@@ -47,6 +47,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The tail of the search](the-tail-of-the-search.md)
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
 - [An earlier result](an-earlier-result.md)
+- [Fewer replays in a row](fewer-replays-in-a-row.md)
 - [One explanation for all replays](one-explanation-for-all-replays.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
@@ -195,6 +196,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Scheduling by machine](scheduling-by-machine.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
+- [The same, with fewer turns](where-the-time-goes-with-fewer-turns.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
 - [Eight teams, eight hours, and a crowd of new clients](eight-teams-and-eight-hours.md)

@@ -37,7 +37,7 @@ _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
 )
 _MORE_THAN_ANY_FIELDS = 8
 _AS_WRITTEN, _AS_RECORDED = 1, 2
-_MOST_INPUTS_OF_A_GUESS = 64  # a short guess has the best chance in its recorded order
+MOST_INPUTS_OF_A_GUESS = 64  # a short guess has the best chance in its recorded order
 
 SwitchChoice = Callable[[SwitchPicker, Sequence[Line]], set[int]]
 # Equal for candidates that do the same things, on whichever switches and in any order.
@@ -119,7 +119,7 @@ class Candidates:
 
     def overlapped(self, candidate: Subsequence) -> Subsequence:
         """The same trace with its far bursts played together, if that is much quicker."""
-        is_long = len(candidate.inputs) > _MOST_INPUTS_OF_A_GUESS and candidate.style == "recorded"
+        is_long = len(candidate.inputs) > MOST_INPUTS_OF_A_GUESS and candidate.style == "recorded"
         return replace(candidate, overlaps=True) if self._may_overlap and is_long else candidate
 
     def seeds_of(self, candidate: Subsequence) -> tuple[Seed, ...]:

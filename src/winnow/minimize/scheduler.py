@@ -40,6 +40,8 @@ _WIDTH_OF_LONG_CUTS = 45
 # proposal of the same stage to be started, and for the next stage.
 _CHANCE_FOR_A_PROPOSAL, _CHANCE_FOR_A_STAGE = 0.1, 0.4
 FEW_TRIES = 3
+# With many slots, a rate that is in doubt gets as many replays again as it has had, up to this.
+_MOST_AT_ONCE = 8
 # A form that may well be the result gets the replays that must come before its batch all at once.
 _CHANCE_TO_MEASURE_AHEAD = 0.4
 _USUAL_SLOTS = 16
@@ -106,11 +108,9 @@ class ReplayScheduler:
         self._open: set[Trial] = set()
         self._measured_ahead: set[Trial] = set()
         self.is_wide = slots >= NEEDED_WIDTH
-        # With many slots, a few wasted replays cost less than a turn of waiting. That holds while
-        # they are short, and while one replay is enough to answer a question.
-        is_short = bench.lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear
-        is_spotless = not any(each.misses for each in bench.evidence.leads)
-        self.runs_ahead = self.is_wide and is_short and is_spotless
+        # With many slots, a few wasted replays cost less than a turn of waiting, if they are cheap.
+        self.is_roomy = self.is_wide and not bench.effort.are_starts_dear
+        self._runs_ahead = self.is_roomy and bench.lead.size.inputs <= FEW_INPUTS
 
     def run(self, stages: Iterable[Stage], lead: Trial) -> str | None:
         """Asks each stage in turn for traces to try, until no more replays should be started.
@@ -159,6 +159,9 @@ class ReplayScheduler:
         """Asks for as many more replays of this shortened trace as it takes to have `count`
         running.
         """
+        is_in_doubt = trial.hits and count > 1 and (trial.misses or not trial.has_batch)
+        if self._runs_ahead and is_in_doubt:
+            count = max(count, min(trial.tries, _MOST_AT_ONCE, MOST_TRIES - trial.tries))
         lacking = count - trial.running - self._asked[trial]
         if lacking <= 0 or self._free_slots <= 0 or trial.verdict:
             return
@@ -220,7 +223,8 @@ class ReplayScheduler:
         rounds = self._rounds_for(trial, lacking)
         starts = math.ceil(lacking / (1 + (rounds - 1) // ROUNDS_AS_ONE_MISS))
         is_last_form = trial.subsequence.orderings is not None and trial.inputs == lead.inputs
-        if self.runs_ahead and is_last_form and hopes[0] >= _CHANCE_TO_MEASURE_AHEAD:
+        is_likely = is_last_form and hopes[0] >= _CHANCE_TO_MEASURE_AHEAD
+        if self._runs_ahead and is_likely and self._bench.is_spotless:
             self._measured_ahead.add(trial)
             return _Question(hopes[0], min(starts, 1), FEW_TRIES, rounds)
         return _Question(hopes[0], min(starts, 1), min(starts, FEW_TRIES), rounds)

@@ -14,9 +14,9 @@ A typical search goes like this, where the replays of one row run side by side:
 
     replays   passes                                              inputs  switches  orderings
        7      the last burst as written, and the suspect faults     11       24        31
-      10      cuts                                                   3       24         9
-       8      each input left out, fewer switches, no orderings      3        6         9
-       7      each ordering alone                                    3        6         1
+      11      each input left out                                   10       24        28
+       4      what those hits share, also on fewer switches          3        6         9
+      10      each input left out again, and each ordering alone     3        6         1
       15      its rate, its certificate and its near misses          3        6         1
 """
 
@@ -292,7 +292,7 @@ class Search:
             certifying.ask_for_proof(first, scheduler, is_hurried=not is_measured)
         if not self.limits.is_local:
             certifying.finish_failing_batches(scheduler)
-        if doing := scheduler.run(stages_for(self._bench, lead, scheduler.runs_ahead), lead):
+        if doing := scheduler.run(stages_for(self._bench, lead, scheduler.is_roomy), lead):
             if first and first.verdict == "certified":
                 return [certifying.report(first)]
             is_plain = lead.ordering_count <= FEW_ORDERINGS or self._bench.is_small_enough(lead)
@@ -405,7 +405,10 @@ class Search:
             if is_overtaken and leaves_room and not (each.misses or lead.misses):
                 return [certifying.report(each)]
         spent_s = self._evidence.spent_s - self._spent_at_last_batch_s
-        if trial := certifying.interim(lead, spent_s):
+        # With many slots, so few inputs come down to the result before such a batch would end.
+        is_near = scheduler.is_roomy and self._bench.is_spotless
+        is_near = is_near and len(self._bench.shared.inputs) <= FEW_INPUTS
+        if (trial := certifying.interim(lead, spent_s)) and (trial.has_batch or not is_near):
             if trial.verdict == "certified":
                 return [certifying.report(trial)]
             certifying.ask_for_proof(trial, scheduler, is_hurried=True)
@@ -437,7 +440,7 @@ class Search:
             number
             for number, trial in (self._evidence.running | self._bench.all_rounds.running).items()
             if lead.hits and trial.subsequence != lead.subsequence and not trial.lost
-            if self._bench.is_dear(trial, lead) or (is_ending and not trial.hits)
+            if self._bench.is_overtaken(number, trial) or (is_ending and not trial.hits)
             if not (trial.has_batch and self._certifying.improves(trial))
         ]
 

@@ -15,10 +15,11 @@ result then repeats, unless some change makes the first round hit after all.
 """
 
 import math
+from collections.abc import Iterator
 from functools import cached_property, partial
 from statistics import fmean
 
-from winnow.minimize.candidates import Candidates
+from winnow.minimize.candidates import MOST_INPUTS_OF_A_GUESS, Candidates
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.input_groups import InputGroups
@@ -30,7 +31,8 @@ from winnow.minimize.evidence.explanations import RateExplanations, record_of
 from winnow.minimize.evidence.ingredients import Ingredients
 from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE, rate_of
 from winnow.minimize.evidence.repeating import rounds_of_a_result
-from winnow.minimize.evidence.trials import FEW_INPUTS, Evidence, Trial
+from winnow.minimize.evidence.sharing import Shared, shared_by_the_hits
+from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Evidence, Trial
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
@@ -60,7 +62,7 @@ class Workbench:
         self.first_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged))
         rounds_of = partial(rounds_of_a_result, self.first_rounds)
         self.all_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged), rounds_of)
-        self.guesses: list[Subsequence] | None = None  # the first candidates, once they are made
+        self.guesses: Iterator[Subsequence] | None = None  # the first candidates, to be copied
         self.openings: list[Subsequence] | None = None  # those in the words of the trace's author
         self.known_triggers: tuple[tuple[str, ...], ...] = ()  # see passes/known.py
         self.ingredients = Ingredients(self.candidates)
@@ -105,7 +107,7 @@ class Workbench:
 
     def _forget_conclusions(self) -> None:
         self._acceptances.clear()
-        for name in ("evidence", "have_rounds_misled", "are_rounds_in_vain", "anchor"):
+        for name in ("evidence", "have_rounds_misled", "are_rounds_in_vain", "anchor", "shared"):
             vars(self).pop(name, None)
 
     @cached_property
@@ -220,6 +222,15 @@ class Workbench:
         in_order = sorted(as_cheap, key=lambda each: each.first_hit_rank)
         return next((it for it in in_order if acceptance.rate_of_a_round(it) >= least_rate), lead)
 
+    @property
+    def is_spotless(self) -> bool:
+        """Whether no trace has both hit and missed, so that one replay may answer a question."""
+        return not any(each.misses for each in self.evidence.leads)
+
+    @cached_property
+    def shared(self) -> Shared:
+        return shared_by_the_hits(self.evidence, self.lead, self.acceptance.helpers)
+
     @cached_property
     def are_rounds_in_vain(self) -> bool:
         """Whether later rounds are no further chance to hit: they cannot be played, or the bug
@@ -268,7 +279,19 @@ class Workbench:
         hits = [each for each in attempts if each.outcome == "reproduced"] or attempts
         return fmean(it.seconds for it in hits), fmean(it.seconds + it.skipped_s for it in hits)
 
-    def is_dear(self, trial: Trial, lead: Trial) -> bool:
-        """Whether one replay of `trial` takes longer than several of the best trace so far."""
-        cost_s = self.pacing.cost_s
+    def is_overtaken(self, number: int, trial: Trial) -> bool:
+        """Whether a running replay takes longer than several of the best trace so far, or is a
+        guess or a cut that has been made stale by the hits which have come since it started.
+        """
+        lead, size, cost_s = self.lead, trial.size, self.pacing.cost_s
+        ran_s, hits = self.first_rounds.since_start_of(number)
+        if hits and trial.kind in ("guesses", "cuts") and not trial.hits:
+            hit_s = lead.first_hit.seconds
+            if lead.size.switches <= MANY_SWITCHES < size.switches and ran_s > 2 * hit_s:
+                return True
+            # Without the inputs that those hits did without, it would end sooner if it began again.
+            needless = size.inputs - len(trial.inputs.intersection(*(it.inputs for it in hits)))
+            is_long = size.inputs > MOST_INPUTS_OF_A_GUESS and 3 * needless > size.inputs
+            if is_long and needless * hit_s > lead.size.inputs * ran_s:
+                return True
         return cost_s(trial.subsequence) > 2 * (cost_s(lead.subsequence) + self.pacing.empty_cost_s)

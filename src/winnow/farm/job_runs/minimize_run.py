@@ -324,6 +324,11 @@ class MinimizeRun(LoggedRun):
         if not self._end(replay, replayed):
             return False
         self._answers += 1
+        assert self._search is not None
+        is_shorter = len(replay.subsequence.inputs) < self._search.progress().lead_inputs
+        if replayed.attempt.outcome == "reproduced" and is_shorter:
+            # All that the search has asked for is stale, so its next plan awaits no other answer.
+            self._planned = self._planned[0], -math.inf
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
 

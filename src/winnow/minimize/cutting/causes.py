@@ -107,6 +107,10 @@ class ImaginedCauses:
         """False if the bug seems unlike any of the causes, as when it needs dozens of inputs."""
         return self._retreats <= _MOST_RETREATS and self.chance_of_no_hit > _INCREDIBLE
 
+    @property
+    def has_retreated(self) -> bool:
+        return self._retreats > 0
+
     def within(self, contents: Contents) -> Mask:
         """Says of each cause whether a trace with these contents has all that it needs."""
         causes = self.causes

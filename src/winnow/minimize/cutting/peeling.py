@@ -6,6 +6,9 @@ choice follows from the last. Once half of the reboots have gone, the causes tha
 have gone too, and so the other half follows. The outcome may be the last bursts, or the moves of
 hosts in the second half, or all that happened near one switch. No rule names any of those.
 
+Cuts that run side by side must cross, since what their hits have in common is the next pool. So the
+more of them are running, the more the choice among similar faults is left to a lot.
+
 The peeling gives an order. The cut is made at the depth, with the waits and on the network that
 tell the most for each second of replay. So a quick long shot can come before a slow safe one.
 """
@@ -37,7 +40,10 @@ _MOST_KEPT = 0.8
 _PEELED_AT_ONCE = 0.25
 _LEAST_CHANCE = 0.03
 # A cause counts for this much while a replay that has it is running, so the next cut seeks others.
-_WHILE_RUNNING = 0.7
+_WHILE_RUNNING = 0.85
+# The scale of the lot, in the logarithm of a fault's worth: for each running cut, and at most.
+_LOT_FOR_A_CUT, _MOST_LOT = 0.4, 3.0
+_LEAST_SHARE_FOR_A_LOT = 0.05  # of the faults, that must be of one kind
 # What is left of a replay's cost on next to no switches, and what a skipped second costs.
 _COST_OF_NO_NETWORK, _COST_OF_WAITING = 0.35, 0.1
 _SWITCHES_OF_THE_HARM = 12  # about so many are kept besides those that the inputs touch
@@ -105,10 +111,21 @@ class Peeler:
         is_sought = self._causes.within(self.contents_of(candidate))
         return np.where(is_sought, _WHILE_RUNNING * weights, weights)
 
-    def next_cut(self, weights: Floats, lead: Contents, seed: int) -> WideCut | None:
+    def next_cut(self, weights: Floats, lead: Contents, seed: int, others: int) -> WideCut | None:
+        """Chooses a cut that is to run beside so many `others`."""
+        random = np.random.default_rng(seed)
         # A cut would flatter itself on the causes that it was chosen for, so others judge it.
-        is_judge = np.random.default_rng(seed).random(len(weights)) < 0.5
-        order = self._peeled(weights * ~is_judge)[::-1]  # the last to go is first
+        is_judge = random.random(len(weights)) < 0.5
+        # The faults that a cause would need together share their lot, if that is by its object.
+        cause = self._causes.causes.taken(random.choice(len(weights), 1, p=weights / weights.sum()))
+        is_by_object = 2 * (cause.relations[cause.is_used] == OBJECT).sum() >= cause.sizes[0]
+        tickets = self._kinship.groups[self._faults, OBJECT] if is_by_object else self._faults
+        scale = min(_LOT_FOR_A_CUT * others, _MOST_LOT) * (not self._causes.has_retreated)
+        lots = random.gumbel(scale=scale, size=tickets.max() + 1)[tickets]
+        # Any one of a rare kind, such as restarts, may do. Hits must then agree on which they keep.
+        kinds = self._kinship.groups[self._faults, KIND]
+        lots *= np.bincount(kinds)[kinds] >= _LEAST_SHARE_FOR_A_LOT * len(kinds)
+        order = self._peeled(weights * ~is_judge, np.exp(lots))[::-1]  # the last to go is first
         causes = self._causes.causes
         depth_of = np.empty_like(order)
         depth_of[order] = np.arange(len(order))
@@ -143,7 +160,7 @@ class Peeler:
         inputs = self.numbers_of(is_kept[self._first] & self._pool.inputs & lead.inputs)
         return WideCut(inputs, graces, is_own, float(chance))
 
-    def _peeled(self, weights: Floats) -> Indices:
+    def _peeled(self, weights: Floats, lots: Floats) -> Indices:
         """Returns the indices of the pool's faults, in the order in which they are left out."""
         causes, faults = self._causes.owners, self._fault_at
         left, order = np.arange(len(self._faults)), []
@@ -155,7 +172,8 @@ class Peeler:
                 scale = effective_count(weights) / weights.sum()
                 needs = scale * np.bincount(faults, weights[causes], len(self._faults))[left]
                 shares_s = self._seconds[left] + self._start_s / len(left)
-                left = left[(self._smoothed(needs, self._faults[left]) / shares_s).argsort()]
+                worth = lots[left] * self._smoothed(needs, self._faults[left]) / shares_s
+                left = left[worth.argsort()]
             count = max(1, int(_PEELED_AT_ONCE * len(left))) if len(causes) else len(left)
             is_gone = np.zeros(len(self._faults), dtype=bool)
             is_gone[left[:count]] = True

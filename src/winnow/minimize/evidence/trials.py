@@ -206,6 +206,9 @@ class Evidence:
         self.played: dict[int, Subsequence] = {}  # by those that are running, with their rounds
         self.started_by: Counter[str] = Counter()  # replays, by the pass that asked for them
         self.spent_s = 0.0
+        # A clock that follows from the log: no replay ends before its start plus its length.
+        self._now_s = 0.0
+        self._began: dict[int, tuple[float, int]] = {}  # by that clock, and by `judged`
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
@@ -239,6 +242,13 @@ class Evidence:
         """The numbers of the running replays that one pass has asked for."""
         return [number for number in self.running if self._kinds[number] == kind]
 
+    def since_start_of(self, number: int) -> tuple[float, list[Trial]]:
+        """For how long this replay has been running at least, and which traces have had their first
+        hit meanwhile.
+        """
+        began_s, judged = self._began[number]
+        return self._now_s - began_s, [it for it in self.leads if it.first_hit_rank > judged]
+
     def kin(self, trial: Trial) -> list[Trial]:
         """Returns all the traces tried that have the same inputs as this one, whatever their
         switches and their constraints on the order of events.
@@ -270,6 +280,7 @@ class Evidence:
                 self._count_in_order(trial)
             case Ended(number, attempt) if number in self.running:
                 trial = self.running.pop(number)
+                self._now_s = max(self._now_s, self._began[number][0] + attempt.seconds)
                 if self.played.pop(number) == trial.as_result:
                     self._by_identity[attempt.subsequence] = trial
                 trial.pending[number] = attempt
@@ -305,6 +316,7 @@ class Evidence:
         trial.started += 1
         self.started_by[started.kind] += 1
         self._kinds[started.number] = started.kind
+        self._began[started.number] = self._now_s, self.judged
         if trial.repeats and (started.in_batch or started.kind == ALONE):
             trial.rounds, trial.are_rounds_fixed = played.repeat, True
         if played == trial.as_result:

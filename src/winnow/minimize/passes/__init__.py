@@ -12,7 +12,7 @@ candidate, write one function and list it here:
 The chances are guesses. A wrong one costs time, and never the answer.
 """
 
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes import (
     measuring,
     needed,
@@ -28,6 +28,7 @@ from winnow.minimize.workbench import Workbench
 
 LOOKING: Stage = "looking for a first hit", [opening.guesses, opening.longer_shots]
 CHECKING: Stage = "checking that it is the recorded bug", [measuring.experiment]
+CLOSING_IN: Stage = "checking each input", [needed.closing_in]
 CUTTING: Stage = (
     "shrinking the inputs and the network",
     [
@@ -71,14 +72,17 @@ STEADYING: Stage = (
 )
 
 
-def stages_for(bench: Workbench, lead: Trial, runs_ahead: bool = False) -> list[Stage]:
+def stages_for(bench: Workbench, lead: Trial, is_roomy: bool = False) -> list[Stage]:
     """Lists the steps that may improve on the best trace so far (`lead`), in order of priority."""
     if not lead.hits:
         return [LOOKING]
     if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
         return [CHECKING, STEADYING]
-    inputs = [CUTTING, AHEAD if runs_ahead else WEEDING, SIMPLIFYING]
+    inputs = [CUTTING, WEEDING, SIMPLIFYING]
+    if is_roomy and bench.is_spotless:
+        weeding = AHEAD if lead.size.inputs <= FEW_INPUTS else WEEDING
+        inputs = [CLOSING_IN, CUTTING, weeding, SIMPLIFYING]
     order = [BUILDING_UP, CUTTING_DOWN]
     if not bench.acceptance.is_shaky:
         if lead.has_batch and sum(each.has_batch for each in bench.acceptance.forms) > 1:

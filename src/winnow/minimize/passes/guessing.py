@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Iterator
+from copy import copy
+from itertools import tee
 
 from msgspec.structs import replace
 
@@ -17,16 +19,17 @@ from winnow.replay.attempt import Subsequence
 _SUSPECTS, _WIDTHS = (3, 6, 10, 16, 26), (64, 192, 576)
 
 
-def first_guesses(bench: Workbench, whole: Trial) -> list[Subsequence]:
-    """Returns the short traces that a search tries first, as guesses at the bug's cause.
+def first_guesses(bench: Workbench, whole: Trial) -> Iterator[Subsequence]:
+    """Yields the traces that a search tries first, as guesses at the bug's cause. The long ones
+    come last, and are made only when they are asked for.
 
     It omits those on too few switches: no more than in a network that has already broken an
     invariant before any input went in.
     """
     if bench.guesses is None:
-        bench.guesses = list(_make_guesses(bench, whole))
+        (bench.guesses,) = tee(_make_guesses(bench, whole), 1)
     too_small = range(1, bench.evidence.unsound_switches + 1)
-    return [it for it in bench.guesses if len(it.switches or ()) not in too_small]
+    return (it for it in copy(bench.guesses) if len(it.switches or ()) not in too_small)
 
 
 def _make_guesses(bench: Workbench, whole: Trial) -> Iterator[Subsequence]:
@@ -46,7 +49,7 @@ def _make_guesses(bench: Workbench, whole: Trial) -> Iterator[Subsequence]:
     yield from (
         [*small, *hurried[2::3], *paced[3:4]] if small and bench.shrinks_topology else likeliest
     )
-    for inputs in wider_slices(groups):
+    for inputs in sorted((*wider_slices(groups), *each_kind(groups)), key=len):
         wide = cut_of(bench, whole, inputs)
         yield _on_own_network(bench, wide)
 
@@ -97,6 +100,19 @@ def wider_slices(groups: InputGroups) -> Iterator[list[int]]:
         while len(kept) < width:
             kept += next(ranked)
         yield sorted(kept)
+
+
+def each_kind(groups: InputGroups) -> Iterator[list[int]]:
+    """Yields, for each common kind of input in a long trace, all of them and the most suspect.
+
+    A table or a counter in the controller is filled by inputs of one kind, however far apart they
+    are and whatever they act on. Such a slice also costs far less than its share of the trace,
+    since nothing of another kind keeps its inputs from being overlapped.
+    """
+    if len(groups.inputs) >= 2 * _WIDTHS[-1]:
+        suspects = [number for pair in _ranked(groups)[: _SUSPECTS[-2]] for number in pair]
+        kinds = groups.grouped_by(lambda each: each.line.do)
+        yield from ([*{*kind, *suspects}] for kind in kinds if len(kind) > _WIDTHS[0])
 
 
 def _ranked(groups: InputGroups) -> list[tuple[int, ...]]:

@@ -72,7 +72,9 @@ def _wide_cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
             weights = peeler.while_running(weights, trial.subsequence)
     proposed, useless = {lead.subsequence}, 0
     for seed in range(len(evidence.trials), len(evidence.trials) + peeler.fault_count):
-        if useless >= _MOST_USELESS_CUTS or not (cut := peeler.next_cut(weights, own, seed)):
+        others = len(evidence.running) + len(proposed) - 1
+        cut = useless < _MOST_USELESS_CUTS and peeler.next_cut(weights, own, seed, others)
+        if not cut:
             return
         candidate = _built(bench, lead, cut)
         # The waits may have come out shorter than the cut had counted on.

@@ -1,14 +1,17 @@
 """Checks that each input and each long wait of the best trace so far is needed."""
 
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 
 from msgspec.structs import replace
 
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.cutting.input_groups import TIME
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes import inputs
 from winnow.minimize.passes.inputs import cut_of
+from winnow.minimize.passes.network import on_network
 from winnow.minimize.passes.stronger import each_less_one_extra
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
@@ -16,6 +19,8 @@ from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.graph import END
 
 FEW_ENOUGH_TO_TRY_EACH = 5
+MOST_TO_CLOSE_IN_ON = 20  # with many slots
+_FEW_ANSWERS = 2  # a turn does not wait for so many stragglers
 _TRIES_WITH_FRESH_SEEDS = 4
 # The chance that one more input of a short trace can go, and that at which it is taken to be
 # needed. A needless input misleads a reader more than a needless switch or ordering does.
@@ -45,6 +50,66 @@ def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         yield Proposal(replace(candidate, gaps=halved), chance=0.3, tries=1, is_aside=True)
 
 
+def closing_in(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Finds, in one turn of many slots, which of a few inputs are needed: each is left out alone.
+
+    It starts from what the hits have in common, without waiting for that to hit by itself. Once
+    few answers are missing, it proposes what is left, also with no waits on a small network.
+    If that misses, the other inputs are put back: one, two, three and so on, all in one turn.
+    """
+    shared, has_missed, are_causes_several = bench.shared
+    if len(lead.inputs if are_causes_several else shared) > MOST_TO_CLOSE_IN_ON:
+        return
+    if has_missed:
+        others = sorted(lead.inputs - shared, reverse=True)
+        for count in range(1, len(others)):
+            cut = _with_only(bench, shared.union(others[:count]))
+            yield Proposal(cut, chance=0.4, tries=1, is_aside=True)
+        return
+    answered, awaited = _left_out_alone(bench)
+    if len(shared) < lead.size.inputs and len(awaited) <= _FEW_ANSWERS:
+        left = _with_only(bench, shared)
+        quick = on_network(bench, replace(left, gaps=()), SwitchPicker.as_recorded)
+        yield Proposal(left, chance=0.7, is_aside=True, least=0.2)
+        yield Proposal(quick, chance=0.1, tries=1, is_aside=True)
+    for number in sorted(shared - answered):
+        if number in awaited and len(shared) < lead.size.inputs:
+            yield Proposal(awaited[number], chance=0.3, tries=1, is_aside=True)
+        elif len(shared) > FEW_ENOUGH_TO_TRY_EACH:
+            cut = awaited.get(number) or _with_only(bench, shared - {number})
+            yield Proposal(cut, chance=0.3, tries=1, is_aside=True)
+
+
+def _left_out_alone(bench: Workbench) -> tuple[set[int], dict[int, Subsequence]]:
+    """Looks for short traces that lack just one of the inputs that the hits have in common.
+
+    Returns the inputs for which such a trace has missed, and for the others any that is running.
+    """
+    shared, least_gaps_s = bench.shared.inputs, bench.anchor.size.gaps_s / 2
+    answered, awaited = set[int](), {}
+    for trial in bench.evidence.trials.values():
+        is_alike = trial.size.inputs <= MOST_TO_CLOSE_IN_ON and trial.size.gaps_s >= least_gaps_s
+        if is_alike and not trial.hits and len(lacking := shared - trial.inputs) == 1:
+            if trial.misses:
+                answered |= lacking
+            elif trial.running:
+                awaited[min(lacking)] = trial.subsequence
+    return answered, {number: it for number, it in awaited.items() if number not in answered}
+
+
+def _all_but_needed(bench: Workbench) -> set[int]:
+    """The inputs without which a trace has missed, as long as none has ever missed by chance."""
+    return _left_out_alone(bench)[0] if bench.is_spotless else set()
+
+
+def _undoing_each_other(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Inputs that are each needed may still go together, if they act on the same thing."""
+    for group in bench.groups_of(bench.anchor).grouped_by(lambda each: each.touched[:1]):
+        for kept in map(lead.inputs.difference, (group, *pairwise(group))):
+            if 0 < len(kept) < lead.size.inputs - 1:
+                yield Proposal(_with_only(bench, kept), chance=0.01, tries=1)
+
+
 def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes to leave out many inputs at once, while there are too many to try each alone.
 
@@ -52,6 +117,9 @@ def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """
     if lead.size.inputs > FEW_ENOUGH_TO_TRY_EACH:
         is_long = lead.size.inputs > FEW_INPUTS
+        if not is_long and lead.inputs <= _all_but_needed(bench):
+            yield from _undoing_each_other(bench, lead)
+            return
         for cut in inputs.cuts(bench, bench.anchor):
             if not (helpers := bench.acceptance.helpers).issubset(cut.candidate.inputs):
                 cut = cut._replace(candidate=_with_only(bench, helpers.union(cut.candidate.inputs)))
@@ -71,7 +139,12 @@ def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes the best trace so far without each input in turn, since the estimates of what is
     needed can be wrong. For a bug that always comes, that is one replay of each.
     """
-    yield from (Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT) for each in without_each_input(bench))
+    needed = _all_but_needed(bench)
+    for each in without_each_input(bench):
+        if needed.issubset(each.inputs):
+            yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT)
+        else:  # it gets as many replays, but nothing waits for them
+            yield Proposal(each, CHANCE_OF_A_NEEDLESS_INPUT / 20, least=0.001)
 
 
 def each_less_one_with_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

@@ -4,6 +4,7 @@ If the guesses at the cause are good, the whole trace never has to be replayed.
 """
 
 from collections.abc import Iterator
+from itertools import chain, islice
 
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
@@ -33,13 +34,15 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     whole trace is played in its recorded order too.
     """
     chance, is_dear = 0.3 / (1 + bench.evidence.judged / 4), bench.effort.are_starts_dear
-    written, recorded = _in_own_words(bench, whole), first_guesses(bench, whole)
+    written, further = _in_own_words(bench, whole), first_guesses(bench, whole)
+    recorded = [*islice(further, 6)]
     overlapped = bench.candidates.overlapped
     yield from (Proposal(each, 0.5, tries=1) for each in like_known_results(bench, whole))
     # Beside a store, the recorded order of messages seldom comes about again in a shorter trace.
     is_by_chance = is_dear or bool(bench.outline.rewrites)
     first, second = (written, recorded) if is_by_chance else (recorded, written[:1])
-    for candidate in (*first[:3], *second[:1], *first[3:6], *second[1:2], *first[6:], *second[2:]):
+    in_turns = *first[:3], *second[:1], *first[3:6], *second[1:2], *first[6:], *second[2:]
+    for candidate in chain(in_turns, further):
         rounds = min(_ROUNDS_OF_A_GUESS, bench.most_rounds(candidate)) if is_dear else 1
         kind = OWN_WORDS if candidate in written else ""
         yield Proposal(overlapped(candidate), chance, tries=1, rounds=rounds, kind=kind)

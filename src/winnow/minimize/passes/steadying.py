@@ -108,6 +108,10 @@ def another_form(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     candidate = lead.subsequence
     failed = [each for each in bench.evidence.flaky if each.subsequence.inputs == candidate.inputs]
     if failed and candidate.orderings is not None:
+        if not any(it.hits and it.subsequence.orderings is None for it in bench.evidence.kin(lead)):
+            # Only a hit that has them all tells which orderings the recording gives these inputs.
+            yield Proposal(replace(candidate, orderings=None), chance=0.5, tries=2 * FEW_TRIES)
+            return
         had = {edge for each in failed for edge in each.orderings or ()}
         recorded = bench.acceptance.explanations.recorded_orderings.get(candidate.style, ())
         for edge in [each for each in recorded if each not in had][-2:]:
