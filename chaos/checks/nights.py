@@ -75,8 +75,10 @@ def replays_are_counted_truly(history: History) -> Iterator[str]:
         hits = sum(each.outcome == "reproduced" for each in judged)
         if len(attempts) != times or len({each.run_id for each in judged}) != len(judged):
             yield f"job {job} was to make {times} fresh replays, and made {attempts}"
-        if hits != (len(judged) if planted[status.target].cause else 0):
-            yield f"job {job} had {hits} hits in {len(judged)}, on {planted[status.target]}"
+        # Each night is a project of its own, so it replays only what its very build has shown.
+        has_the_bug = status.submitted_by.startswith("night ") or planted[status.target].cause
+        if hits != (len(judged) if has_the_bug else 0):
+            yield f"job {job} had {hits} hits in {len(judged)}, on {status.target}"
         if status.reason != f"reproduced in {hits} of {times} replays":
             yield f"job {job} had {hits} hits in {times}, and says '{status.reason}'"
     by_job = defaultdict(list)

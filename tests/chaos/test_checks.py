@@ -162,8 +162,11 @@ def two_packed(*contents: str) -> Events:
     return {**night, **fetched, "packs": PackedListed(AUDIT, tuple(fetched))}
 
 
-def replayed(*attempts: Replayed, hits: int, cause: tuple[int, ...] = (3,)) -> Events:
-    status = Status("replays", "replay", "done", 4, "build", "someone", replaying=Replaying(2))
+def replayed(
+    *attempts: Replayed, hits: int, cause: tuple[int, ...] = (3,), by: str = "someone"
+) -> Events:
+    target = "a night's build" if by.startswith("night ") else "build"
+    status = Status("replays", "replay", "done", 4, target, by, replaying=Replaying(2))
     return ending(DONE, replace(status, reason=f"reproduced in {hits} of 2 replays")) | {
         "build": Planted("build", cause, is_certain=True),
         "attempts": AttemptsListed(AUDIT, "replays", attempts),
@@ -277,6 +280,7 @@ DOCTORED: dict[str, list[Events]] = {
         replayed(HIT, HIT, hits=2),
         replayed(HIT, MISS, hits=1),
         replayed(HIT, MISS, hits=1, cause=()),
+        replayed(HIT, MISS, hits=1, by="night dusk"),
         replayed(HIT, replace(HIT, run_id="second"), hits=1),
         {
             "earlier": AttemptsListed(call(5), "replays", (HIT,)),
