@@ -88,6 +88,7 @@ The first could only run controllers that were written for Winnow's own program,
 | A message's words, now that ids are not fixed | Hand the pipeline to every page and listing; or store the words in the event | In the event. No page needs protobuf or the pipeline, and a write that was lost is still spelled out. Each entry is parsed once for both uses, through a cache |
 | What a manager intends | A function of the user's; a log pattern; or a file of gNMI replaces | A file. The comparison is then Set's own code, run on a copy, so defaults and keys cannot differ between the two. A file that is missing or wrong gives no verdict |
 | A gNMI device's reboot | Lose the configuration; or keep it | Keep it, as real devices do, or every manager that relies on that would be blamed |
+| A controller that fails after a call that is not served | Blame it with a warning; give the run no verdict; or doubt only the first such refusal | The third. The first blamed correct controllers, and the second would hide every true bug of one that probes for gNOI at each start. A controller that has once got through a settle without that answer is known to do without it |
 | The packages | Always installed, as at first; or an extra | An extra, since they bring `grpcio`, which an OpenFlow user has no use for |
 
 Wrong guesses:

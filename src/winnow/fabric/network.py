@@ -58,6 +58,9 @@ class Network:
         # Warnings about unsupported or malformed messages, as a set that keeps its order.
         self.warnings: dict[str, None] = {}
         self.why_unfaithful = ""  # why the tables may not be those that real switches would have
+        # The calls that the switches could not serve, and whether the controller has been seen to
+        # go on without each. Until then, a failure may be for the lack of its answer.
+        self._unserved: dict[str, bool] = {}
         self.frames_received: Counter[str] = Counter()  # by host
         # Edge ports that have just come up. Their hosts sent an ARP before the controller could
         # install any entry for the port, so the next settle makes them send it again.
@@ -311,8 +314,21 @@ class Network:
             self._note_shut(switch, effects.shut_ports)
         if effects.warning:
             self._warn(effects.warning)
+            if effects.is_unserved:
+                self.note_unserved(effects.warning)
         if effects.is_unfaithful and not self.why_unfaithful:
             self.why_unfaithful = f"switch {switch} could not do as it was told ({effects.warning})"
+
+    def note_unserved(self, complaint: str) -> None:
+        self._unserved.setdefault(complaint, False)
+
+    def note_survival(self) -> None:
+        """A settle has found nothing wrong, so the controller can do without those calls."""
+        self._unserved = dict.fromkeys(self._unserved, True)
+
+    @property
+    def why_unserved(self) -> str:
+        return next((it for it, is_survived in self._unserved.items() if not is_survived), "")
 
     def _set_expiry(self, switch: int, due_s: float) -> None:
         old_s, self._expiries_s[switch] = self._expiries_s[switch], due_s

@@ -415,7 +415,8 @@ class Deployment:
         self.share_folders()
         of_files = self.full_disks.doubt or self.workspace.folders.doubt(crashed)
         of_clocks = self.why_unfaithful() or self.clock.why_a_change_is_unseen()
-        if why := self.proxy.why_to_blame() or of_clocks or of_files:
+        of_calls = self.proxy.why_to_blame() or self.network.why_unserved
+        if why := of_calls or of_clocks or of_files:
             raise ControllerError(f"{failure}. That may be only because {why}", Reason.UNCONFIRMED)
 
     def learns_to_check_fairly(self) -> bool:

@@ -338,6 +338,8 @@ class Run:
             unjudged = obstacle(Reason.HANG, testbed.health.why_deadlock_is_hidden())
         if unjudged and not settled.violation:
             self._note_unjudged(unjudged)
+        if not (unjudged or settled.violation):
+            testbed.network.note_survival()
         self._unheard.end_burst()
         self._burst = []
         self._master_was_cut_off = False

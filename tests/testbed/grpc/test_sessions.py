@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, run
 from winnow.fixes.comparable import misfit
 from winnow.protocols.southbound import full_type_of
-from winnow.testbed.errors import StartError
+from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.grpc.port import GrpcPort
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Caught, Connection, Fate, Input, Message, Outcome, Settle, Trace
@@ -182,6 +182,21 @@ def test_a_method_that_the_switches_lack_is_refused_with_a_warning(tmp_path: Pat
     trace = run(tmp_path, toy(REBOOTS=""), LINK_DOWN)
     assert warnings_of(trace) == ["the switches do not serve /gnoi.system.System/Reboot"]
     assert "PORT_STATUS down" in since_the_inputs(trace)
+
+
+@pytest.mark.parametrize("path", ["/gnoi.system.System/Reboot", "/gnmi.gNMI/Get"])
+def test_a_controller_is_not_blamed_for_dying_of_a_call_that_is_not_served(
+    tmp_path: Path, path: str
+) -> None:
+    with pytest.raises(ControllerError, match=r"only because .*(not serve|no /system)"):
+        run(tmp_path, toy(DIES_AFTER=path), LINK_DOWN)
+
+
+def test_a_crash_counts_after_a_refusal_that_the_controller_has_survived_before(
+    tmp_path: Path,
+) -> None:
+    trace = run(tmp_path, toy(REBOOTS="", DIES_AFTER="/gnoi.system.System/Reboot"), LINK_DOWN)
+    assert trace.summary.violation and trace.summary.violation.invariant == "crash"
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,7 @@ P4INFO = text_format.Parse(Path(sys.argv[3]).read_text(), p4_config.P4Info())
 IDS = {each.preamble.alias: each.preamble.id for each in (*P4INFO.tables, *P4INFO.actions)}
 PUNT = {"action": {"action_id": IDS["punt"]}}
 MACS = count(1 + (REPLICA << 32))
+UNKNOWN_GET = gnmi.GetRequest(path=[{"elem": [{"name": "system"}]}]).SerializeToString()
 
 
 def channel_to(address: str) -> Any:
@@ -106,6 +107,10 @@ class Keeper:
             async for data in subscribe(iter(requests), wait_for_ready=True):
                 if self.is_primary and gnmi.SubscribeResponse.FromString(data).HasField("update"):
                     await self.insert(1)
+                    if method := os.environ.get("DIES_AFTER"):
+                        with suppress(grpc.RpcError):
+                            await channel.unary_unary(method)(UNKNOWN_GET)
+                        os._exit(1)
                     if "GIVES_UP" in os.environ:
                         return
 

@@ -26,6 +26,7 @@ class CallError(Exception):
         """A refusal `is_routine` if a correct controller may meet it. Others become warnings."""
         super().__init__(text)
         self.code, self.text, self.is_routine = code, text, is_routine
+        self.is_unserved = code is Code.UNIMPLEMENTED  # a real device may have answered
 
     def as_status(self) -> Proto:
         return rpc.Status(code=self.code, message=self.text)
@@ -48,6 +49,7 @@ class BatchError(CallError):
         text = f"{worst.code.name}: {worst.text}"
         super().__init__(Code.UNKNOWN, text, is_routine=worst.is_routine)
         self._outcomes = outcomes
+        self.is_unserved = any(each and each.is_unserved for each in outcomes)
 
     def as_status(self) -> Proto:
         status = super().as_status()

@@ -170,3 +170,4 @@ class GrpcSwitch:
         if not (error.is_routine or self._effects.is_unfaithful):
             self._effects.warning = f"{name} got {error.code.name}: {error.text}"
             self._effects.is_unfaithful = isinstance(error, UnsupportedCallError)
+            self._effects.is_unserved = error.is_unserved

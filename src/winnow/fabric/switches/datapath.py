@@ -35,6 +35,7 @@ class Effects(Struct, gc=False):
     master: int | None = None
     next_expiry_s: float = inf
     shut_ports: frozenset[int] | None = None  # those whose far ends lose their carrier, if known
+    is_unserved: bool = False  # `warning` is of a call that a real switch may have answered
 
 
 class Datapath:

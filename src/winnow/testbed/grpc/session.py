@@ -110,6 +110,7 @@ class Session(ControlConnection):
             warn(f"a switch refused a call of {event.path[:100]}: {event.why}")
         elif method is None:
             warn(text := f"the switches do not serve {event.path[:100]}")
+            self._port.exchange.network.note_unserved(text)
             transport.server.finish(event.stream, CallError(Code.UNIMPLEMENTED, text).as_status())
         elif isinstance(event, Request):
             if method.end and event.path not in self._streaming:
