@@ -34,6 +34,7 @@ from winnow.testbed.processes.full_disks import FullDisks
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
 from winnow.testbed.processes.memory import MemoryWatch
+from winnow.testbed.processes.node_root import private_places
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.supervisor import Supervisor
 from winnow.testbed.processes.tracebacks import TracebackWatch
@@ -399,7 +400,7 @@ class Deployment:
         """Says how the run can have seen that time was skipped, or is empty. Files are left out
         where a violation cannot be confirmed at once, as on a worker, whose sandbox shares none.
         """
-        own = self.workspace.folder, *self.workspace.view.covered
+        own = self.workspace.folder, *self.workspace.view.covered, *private_places(self.layout)
         return self.clock.why_time_shows(own if self.options.settles_doubt else [Path("/")])
 
     def share_folders(self) -> None:

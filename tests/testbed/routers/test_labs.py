@@ -1,6 +1,8 @@
 """A containerlab file, from `winnow init` to a verdict, and machines beside routers."""
 
 import shutil
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 
@@ -15,6 +17,9 @@ from winnow.fuzz.terrain import Spot
 from winnow.onboarding import frr
 from winnow.onboarding.lab import LabImport
 from winnow.testbed.errors import StartError
+from winnow.testbed.options import Options
+from winnow.testbed.recorder import record
+from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Message, Summary
 from winnow.trace.output import output_of
@@ -119,6 +124,23 @@ def test_a_labs_failure_is_told_with_its_names_and_its_kernels_routes(tmp_path: 
     told = winnow("show", tmp_path / "run.trace").stdout
     assert "link 1-2 (east to west) goes down" in told
     assert "A packet from a to b finds no route at router 1 (east)." in told
+
+
+def test_what_a_node_writes_among_its_own_files_casts_no_doubt_on_skipped_time(
+    tmp_path: Path,
+) -> None:
+    imported(tmp_path, STATIC, SETUPS)
+    (path := tmp_path / "target.toml").write_text(path.read_text().replace("= 420", "= 2"))
+    topology = load_topology(str(tmp_path / "lab.clab.yml"))
+
+    def lines(testbed: Testbed) -> Iterator[Line]:
+        yield Line("run", replica=1, command=("sh", "-c", ": > /tmp/of-a-node; : > ~/.history"))
+        yield Line("settle", wait_s=5)
+        with tempfile.NamedTemporaryFile(dir="/tmp"):  # the machine's /tmp has then changed
+            assert testbed.poller.skipped_s and not testbed.why_time_shows()
+
+    options = Options(settles_doubt=True, notes_opened_files=True)
+    assert record(load_target(tmp_path), topology, lines, None, options).inputs
 
 
 def test_a_command_that_fails_at_the_first_boot_is_named(tmp_path: Path) -> None:

@@ -59,7 +59,7 @@ class MountedRoot:
             self._show_entries(folder, but_for={*opened, *own})
         paths = (each for pair in sorted(self._mounts.items()) for each in pair)
         described = b"\0".join(map(os.fsencode, (self._root, workspace.here, *paths)))
-        self.env = {**os.environ, **env, reaper.ROOT_VARIABLE: described.hex()}
+        self.env = {**os.environ, **env, "HOME": "/tmp", reaper.ROOT_VARIABLE: described.hex()}
 
     def _show_entries(self, folder: Path, but_for: set[Path]) -> None:
         Path(f"{self._root}{folder}").mkdir(exist_ok=True)
@@ -91,6 +91,16 @@ class MountedRoot:
 
 
 Root = ImageRoot | MountedRoot
+
+
+def private_places(layout: Layout) -> list[Path]:
+    """The paths that mean a lab's own files to its nodes, whatever the machine has there."""
+    nodes = layout.nodes.values()
+    # Beside images, a node with neither an image nor mounts is a bridge.
+    if any(each.image for each in nodes) and not any(each.mounts for each in nodes):
+        return [Path("/")]
+    places = (place for each in nodes for place in (*_EMPTY_AT_FIRST, "/var/run", *each.mounts))
+    return [*map(Path, set(places))]
 
 
 class Roots:
