@@ -195,7 +195,9 @@ def test_fresh_seeds_are_drawn_several_times_though_the_machine_spoils_every_cle
     assert check.report().verdict == "still-there"
 
 
-@pytest.mark.parametrize(("one_in", "verdict"), [(1, "fixed"), (12, "fixed"), (99, "inconclusive")])
+@pytest.mark.parametrize(
+    ("one_in", "verdict"), [(1, "fixed"), (5, "fixed"), (12, "fixed"), (99, "inconclusive")]
+)
 def test_a_steered_result_is_fixed_only_if_the_old_build_fails_often_enough_unsteered(
     one_in: int, verdict: str
 ) -> None:
