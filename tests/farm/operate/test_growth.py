@@ -171,6 +171,13 @@ def test_a_slip_changes_nothing(machines: Machines, words: list[str], advice: st
     assert machines.server.config() == before and not machines.server.nodes()
 
 
+def test_no_store_is_moved_while_its_file_names_this_machines_address(machines: Machines) -> None:
+    machines.server.create_if_new(address=SharedAddress(SERVER, SERVER, machines.port))
+    before, words = machines.server.config(), ("grow", "store2", "127.0.0.2")
+    assert "0.0.0.0" in winnow(*words, "--dir", machines.server.folder, status=2)["error"]
+    assert machines.server.config() == before
+
+
 def test_a_farm_that_is_not_shared_cannot_grow(machines: Machines) -> None:
     machines.server.create_if_new()
     words = ("grow", "store2", "127.0.0.2", "--dir", machines.server.folder)

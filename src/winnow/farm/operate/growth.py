@@ -56,6 +56,11 @@ async def move_store(farm: LocalFarm, name: str, host: str, tell: Tell) -> Store
         )
     if host.lower() == farm.host.lower():
         raise BadInputError(f"{host} is this machine: name the one that {store.name} moves to")
+    if (listen := config.store.listen) not in (None, "0.0.0.0", "::"):
+        raise BadInputError(
+            f"the stores listen on {listen}, which is no address of {host} (change `listen` to"
+            f" 0.0.0.0 in store.json and coordinator.json, in {farm.config_folder})"
+        )
     if store.host != farm.host and not farm.folder_of(store.name).exists() and store.host != host:
         raise BadInputError(
             f"{store.name} has left this machine, and is at {store.host} (`winnow configure"
