@@ -295,10 +295,17 @@ def _misfit_of_switches(recorded: Target, build: Target) -> str:
     if (old := recorded.p4runtime) and (new := build.p4runtime):
         if bool(old.preloaded) != bool(new.preloaded):
             return "only the switches of one of them are `preloaded`"
-        pairs = (old.actions, new.actions), (old.fields, new.fields), (old.first, new.first)
+        if [it for it in old.tables if it in new.tables] != [
+            it for it in new.tables if it in old.tables
+        ]:
+            return "its `tables` under [p4runtime] are in another order"
+        if old.cpu_port not in (None, new.cpu_port):
+            return "it has another `cpu_port` under [p4runtime]"
+        pairs = (old.actions, new.actions), (old.fields, new.fields), (old.defaults, new.defaults)
         changed = [
             name for was, now in pairs for name in was if now.get(name, was[name]) != was[name]
         ]
+        changed += (it for it in old.first | new.first if old.first.get(it) != new.first.get(it))
         for name in (*changed, *(each for each in old.tables if each in new.unrelated)):
             return f'it maps "{name}" otherwise under [p4runtime]'
     return ""

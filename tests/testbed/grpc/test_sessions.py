@@ -240,6 +240,24 @@ def test_a_build_whose_switches_behave_otherwise_cannot_be_called_a_fix(
     assert misfit(toy(), replace(toy(), p4runtime=spec)) and not misfit(toy(), toy())
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"tables": ("l2", "acl")},
+        {"defaults": {"l2": "punt"}},
+        {"first": {}},
+        {"first": {"arp": "flood", "lldp": "drop"}},
+        {"cpu_port": 3},
+    ],
+)
+def test_nor_can_one_whose_mapping_takes_a_frame_another_way(change: dict[str, object]) -> None:
+    spec = replace(PETRELS, defaults={"l2": "drop"}, first={"arp": "flood"}, cpu_port=255)
+    recorded = replace(toy(), p4runtime=spec)
+    assert misfit(recorded, replace(recorded, p4runtime=replace(spec, **change)))
+    grown = replace(spec, tables=("acl", "vlans", "l2"), defaults={"l2": "drop", "vlans": "drop"})
+    assert not misfit(recorded, replace(recorded, p4runtime=grown))
+
+
 def test_a_scenario_cannot_name_a_type_of_the_other_protocol(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match='no message type "FLOW_MOD"'):
         run(tmp_path, toy(), {"do": "hold", "type": "FLOW_MOD"})
