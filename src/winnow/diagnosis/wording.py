@@ -46,6 +46,7 @@ _HARMS = {
     "drop-entry": "a flow entry that drops frames",
     "not-forwarded": "a kernel that drops packets in spite of its route",
     "no-gateway": "a router that ignores its hosts' ARP requests",
+    "no-host-route": "a host that lacks a route",
 }
 _COURSES: dict[Course, str] = {
     "never-mended": "leaves {harm} that is never mended",

@@ -85,6 +85,7 @@ class RoutedNetwork(Network):
         self.unexplained_losses: set[Arrival] = set()
         # The frames that their hosts could not send, and whether a lab has named the gateway.
         self.without_gateway: dict[Arrival, bool] = {}
+        self.without_a_hosts_route: set[Arrival] = set()
         self._kernels_revisions = 0
         self.shut_ports: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         self._addresses = {each.name: int(IPv4Address(each.ip)) for each in topology.hosts}
@@ -244,6 +245,8 @@ class _Router:
         if in_port in network.shut_ports[self._number]:
             return Forwarding(dropped="disabled-port")
         exits, dropped = list(network.worst_way((self._number, in_port, frame))[1]), ""
+        if (self._number, in_port, frame) in network.without_a_hosts_route:
+            return Forwarding(dropped="no-host-route")
         route = network.route_for(self._number, frame)
         is_named = network.without_gateway.get((self._number, in_port, frame))
         if not exits and is_named is not None and (route or is_named):

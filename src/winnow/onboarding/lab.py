@@ -81,6 +81,8 @@ class LabImport:
             self._left_out["all but the address and routes, since Winnow plays the hosts"] = hosts
         if lacking := sorted({*hosts} - {each.name for each in topology.lab.hosts}):
             self.to_mend.append(without_addresses(lacking))
+        if guessed := [each.name for each in topology.lab.hosts if not any(each.routes.values())]:
+            self._left_out["it names no gateway, so it is taken to use its router"] = guessed
         with_ipv6 = [each.name for each in topology.lab.hosts if each.ipv6]
         self._traffic = ["udp:9", "udp6:9"] if hosts and with_ipv6 == hosts else ["udp:9"]
         if with_ipv6 and with_ipv6 != hosts:

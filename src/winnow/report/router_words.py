@@ -19,6 +19,7 @@ _PHRASES = {
     "is dropped by an entry at": "meets a route that discards it at",
     "The controller's mistake": "The routers' mistake",
 }
+_ENTRY = re.compile(r"entry: table=0 priority=(\d+) match=ipv[46]_dst=([^/ ]+)\S* actions=")
 _PLACE = re.compile(r"\b(?:switch|replica) (\d+)\b(?!:\d)|\blink (\d+)-(\d+)\b")
 
 
@@ -44,6 +45,6 @@ def in_routers_words(lines: Iterable[str], target: Target, topology: Topology) -
         line = re.sub(
             r"(, on \d+ )switch(es)?\):$", lambda it: f"{it[1]}router{'s' * bool(it[2])}):", line
         )
-        return _PLACE.sub(place, line)
+        return _PLACE.sub(place, _ENTRY.sub(r"route: \2/\1, with ", line))
 
     return list(map(retold, lines))

@@ -113,6 +113,25 @@ def test_a_lab_whose_hosts_have_ipv6_is_judged_by_that_too(
     assert not witness or ("(udp6:9) from a to b" in witness.text and witness.kind == kind)
 
 
+@pytest.mark.parametrize(
+    ("routes", "kind"),
+    [
+        ("ip route add 100.64.0.0/16 via 192.168.1.1", None),
+        ("ip route add 172.16.0.0/12 via 192.168.1.1", "no-host-route"),
+        ("ip r a 172.16.0.0/12 via 192.168.1.1, ip r a 100.64.2.0/24 dev eth1", "not-forwarded"),
+    ],
+)
+def test_a_labs_host_sends_only_by_the_routes_that_it_has(
+    tmp_path: Path, routes: str, kind: str | None
+) -> None:
+    imported(tmp_path, STATIC.replace("ip route replace default via 192.168.1.1", routes), SETUPS)
+    summary = run_lab(tmp_path, SETTLE)
+    assert (summary.violation and summary.violation.witnesses[0].kind, summary.unjudged) == (
+        kind,
+        "",
+    )
+
+
 def test_a_labs_failure_is_told_with_its_names_and_its_kernels_routes(tmp_path: Path) -> None:
     imported(tmp_path, STATIC, SETUPS)
     (path := tmp_path / "target.toml").write_text(path.read_text().replace("= 420", "= 2"))

@@ -107,6 +107,7 @@ def replay(
     from winnow.replay.driver import Replayer
     from winnow.replay.plan import most_rounds_of
     from winnow.replay.stepping import SteppingReplayer
+    from winnow.report.router_words import in_routers_words
     from winnow.testbed.options import Options
 
     began_s = time.monotonic()
@@ -121,7 +122,8 @@ def replay(
     step |= debugged is not None
     install_aloud(targets[0])
     if trace.summary.violation:
-        note(f"Recorded: {describe_violation(trace.summary.violation)}")
+        told = [f"Recorded: {describe_violation(trace.summary.violation)}"]
+        note(*in_routers_words(told, recorded, trace.header.topology))
     else:
         note("The recording has no violation, so there is none to reproduce.")
     if trace.summary.doubt:

@@ -99,6 +99,8 @@ def _greeting(stop: Stop) -> str:
 
 def _member_at(place: str, testbed: Testbed) -> Member | None:
     number, _, name = place.partition(":")
+    if node := testbed.target.nodes.get(number):
+        number = str(node.switch)
     machine = next((it for it in testbed.machines if str(it.number) == number), None)
     if not (machine and machine.members):
         return None

@@ -36,6 +36,7 @@ _FATES = {
     "drop-entry": "is dropped by an entry at {place}",
     "not-forwarded": "is dropped by the kernel of {place}, though that has a route for it",
     "no-gateway": "is never sent, since {place} ignores its sender's ARP requests",
+    "no-host-route": "is never sent to {place}, since its sender has no route for it",
     "ingress-port": "is sent back out of the port that it came in by at {place}, which drops it",
     "dead-port": "is sent to {place}, which is down",
     "empty-port": "leaves by {place}, where no host is",

@@ -40,6 +40,7 @@ LOSSES = (
     "drop-entry",
     "not-forwarded",
     "no-gateway",
+    "no-host-route",
     "ingress-port",
     "dead-port",
     "empty-port",

@@ -75,6 +75,10 @@ class Probes:
             self._gateways, self._periods_s = {}, {}
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
+            own = self._lab_hosts.get(self._wiring.host_at[entry].name)
+            if own and own.has_no_route_to(str(ip_address(self._network.destination_of(frame)))):
+                self._network.without_a_hosts_route.add((*entry, frame))
+                return [()]
             self._network.without_gateway.pop((*entry, frame), None)
             if not (mac := self._first_hop(entry, frame)):
                 self._network.without_gateway[*entry, frame] = bool(self._next_hop(entry, frame))

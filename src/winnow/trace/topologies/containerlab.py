@@ -33,6 +33,10 @@ _ROUTE = re.compile(
     r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace|change) +(?P<prefix>default|[\da-fA-F.:/]+) [^;&|]*?"
     r"\bvia +(?P<gateway>[\da-fA-F]*[.:][\da-fA-F.:]+)"
 )
+_ROUTE_TO_A_LINK = re.compile(
+    r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace) +(?P<prefix>[\da-fA-F]*[.:][\da-fA-F.:/]+) +dev +"
+    r"(?P<interface>[\w.-]+) *(?:$|[;&|'\"])"
+)
 _Settings = dict[str, Any]
 
 
@@ -110,8 +114,11 @@ class LabFile(NamedTuple):
         ]
         routes = [(it["prefix"], it["gateway"]) for it in _ROUTE.finditer(script)]
         routes += [("default", str(labels["gateway"]))] if "gateway" in labels else []
+        direct = (it for it in _ROUTE_TO_A_LINK.finditer(script) if it["interface"] in interfaces)
         try:
             own = {each.version: each for each in map(ip_interface, reversed(written))}
+            subnets = [ip_interface(each).network for each in written if "/" in each]
+            subnets += (ip_network(each["prefix"], strict=False) for each in direct)
             table = dict(starmap(_route, routes))
         except ValueError as error:
             what = f"an address or a route of {name} cannot be read: {error}"
@@ -119,7 +126,7 @@ class LabFile(NamedTuple):
         if 4 not in own:
             return None
         labels["ip"] = str(own[4].ip)
-        table |= {str(it.network): "" for it in own.values() if it.network.num_addresses > 1}
+        table |= dict.fromkeys(map(str, subnets), "")
         return LabHost(name, table, str(own[6].ip) if 6 in own else "")
 
 
@@ -232,7 +239,7 @@ def _guess_roles(drawing: Drawing, nodes: dict[str, LabNode]) -> None:
         if names := [name for name in guessed if drawing.is_host(name) == is_host]:
             logging.getLogger(__name__).warning(
                 "Note: the lab gives no role to %s, so each is taken for a %s (to decide that, "
-                "give a node the label `role: host` or `role: switch`).",
+                "give a node the label `role: host`, or `role: router`, which is a switch).",
                 listing(names),
                 role,
             )

@@ -93,6 +93,12 @@ class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
         best = max(covering, key=lambda it: ip_network(it).prefixlen, default=None)
         return best and (self.routes[best] or address)
 
+    def has_no_route_to(self, address: str) -> bool:
+        """A host for which the lab names no gateway of that family is taken to use its router."""
+        gateways = (ip_address(each) for each in self.routes.values() if each)
+        has_gateways = any(each.version == ip_address(address).version for each in gateways)
+        return has_gateways and not self.next_hop(address)
+
 
 class Lab(Struct, frozen=True, forbid_unknown_fields=True):
     """What a containerlab file says beyond the wiring. Only a target with routers uses it."""
