@@ -241,7 +241,7 @@ class BugCheck:
         for trial in self._trials:
             if hits := trial.hits:
                 seen = (hits[0].violation or trial.violation).witnesses[0].text.rstrip(".")
-                replays = counted(len(trial.new), "replay")
+                replays = counted(len(trial.of_new), "replay")
                 return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
         return ""
 

@@ -8,7 +8,6 @@ import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from collections.abc import Set as AbstractSet
 from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -37,8 +36,8 @@ from winnow.trace.violation import Violation
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
 _LOOK_AT_CORES_S = 0.1
-# A replay in real time with a long `grace` lends its core out, while this much of one is idle.
-_IDLE_TO_LEND = 0.7
+# A replay with a long `grace` lends its core out, while this much of one is idle.
+_IDLE_TO_LEND, _IDLE_IF_SKIPPING = 0.7, 0.34
 
 # Stands for a replay that was left out or stopped, since it was needless or the time was up.
 UNMADE = Attempt("inconclusive", "", reason="it was not made", has_run=False)
@@ -213,8 +212,8 @@ class LocalReplays:
         def is_wanted(number: int) -> bool:
             return orders[number].check not in decided and time.monotonic() < self._deadline_s
 
-        sleepers = {at for at, order in enumerate(orders) if _mostly_sleeps(order)}
-        made = side_by_side(replays, self.at_once, self._crowding, is_wanted, sleepers)
+        idle_shares = [*map(_idle_share_of, orders)]
+        made = side_by_side(replays, self.at_once, self._crowding, is_wanted, idle_shares)
         for number, attempt in made:
             attempts[number] = attempt
             is_hit = attempt.outcome == "reproduced" and not attempt.is_a_glance
@@ -237,9 +236,11 @@ class LocalReplays:
         return next(replayer for build, replayer in known if build == order.build)
 
 
-def _mostly_sleeps(order: ReplayOrder) -> bool:
-    is_real_time = order.real_time and isinstance(order.trace, FailingTrace)
-    return is_real_time and order.trace.cover.header.target.check.grace_s > LONG_GRACE_S
+def _idle_share_of(order: ReplayOrder) -> float:
+    """How much of its core a replay may leave to others. Even skipping leaves some of it idle."""
+    if order.may_glance or order.trace.cover.header.target.check.grace_s <= LONG_GRACE_S:
+        return 0.0
+    return 1.0 if order.real_time and isinstance(order.trace, FailingTrace) else _IDLE_IF_SKIPPING
 
 
 def side_by_side(
@@ -247,14 +248,14 @@ def side_by_side(
     at_once: int,
     crowding: Crowding | None = None,
     is_wanted: Callable[[int], bool] = lambda _index: True,
-    sleepers: AbstractSet[int] = frozenset(),
+    idle_shares: Sequence[float] = (),
 ) -> Iterator[tuple[int, Attempt]]:
     """Runs replays in other processes, and yields the index and the outcome of each as it ends.
 
     Each replay comes with the seconds after which it is taken to hang. Fewer than `at_once` run at
     a time while they are short of CPU, which `crowding` remembers from one call to the next.
-    A replay that is no longer wanted is stopped, or never started. Each of the `sleepers` lends its
-    place to a further replay, from the time that a core is seen to be idle.
+    A replay that is no longer wanted is stopped, or never started. Those that are running lend
+    their `idle_shares` to further replays, from the time that a core is seen to be idle.
     """
     meter, lent = _CoreMeter(), 0
     waiting, running = deque(range(len(replays))), set[int]()
@@ -265,8 +266,8 @@ def side_by_side(
             for index in [*filterfalse(is_wanted, running)]:
                 pool.stop(index)
                 running.remove(index)
-            lent = min(lent, asleep := len(running & sleepers))
-            if at_once > 1 and lent < asleep and meter.idle_cores() >= _IDLE_TO_LEND:
+            lent = min(lent, to_lend := int(sum(idle_shares[it] for it in running if idle_shares)))
+            if at_once > 1 and lent < to_lend and meter.idle_cores() >= _IDLE_TO_LEND:
                 lent += 1
             while waiting and len(running) - lent < crowding.slots(at_once):
                 if is_wanted(index := waiting.popleft()):
@@ -274,7 +275,7 @@ def side_by_side(
                     running.add(index)
             if not running:
                 return
-            ended = pool.collect(timeout_s=_LOOK_AT_CORES_S * 4 if sleepers else 1.0)
+            ended = pool.collect(timeout_s=_LOOK_AT_CORES_S * 4 if any(idle_shares) else 1.0)
             for attempt in ended.values():
                 crowding.learn(attempt.was_starved, max(len(running) - lent, 1))
             running -= ended.keys()
