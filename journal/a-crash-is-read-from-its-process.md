@@ -67,7 +67,7 @@ A controller that exited with a status, and was restarted by its wrapper, passed
 | **it was the oldest holder of a named port, or of all the switches' connections, when the run last came to rest** | It passes helpers, forks and a worker for each connection, and catches a controller behind a launcher that keeps its port open |
 
 The tracer leaves such a child stopped at its exit. Otherwise the wrapper's "restarting" would race with Winnow's kill, and the crash would have other last words each time. It knows the child by a mark in `RLIMIT_LOCKS`, which Linux ignores, since Winnow has no channel to a watcher.
-An exit with 0 or after SIGTERM is a recycling. A controller that exits with 1 on purpose when it loses its lease is now blamed under a supervisor, as it always was without one.
+An exit with 0 is a recycling, and so is one that may have been asked for. At first only a delivered SIGTERM counted as asking, and an independent check had three correct controllers blamed: one reloaded on SIGHUP, one on SIGUSR2, and one took SIGTERM by `sigwait`. Now any such signal counts, and so does a status that names one, and any input's command for a `grace`. A controller that exits with 1 on purpose when it loses its lease is now blamed under a supervisor, as it always was without one.
 
 Still unseen: an exit with 0; a daemon with no named port, such as `ospfd` under `watchfrr`; and an exit before Winnow has looked, as in the first start, where a wrapper may rightly try again. A controller that exits at every first connection gives a crash, a failed start or no verdict by its timing. It passed in none of 12 cases, with and without a supervisor (`tests/testbed/processes/test_servers.py`).
 

@@ -334,10 +334,16 @@ class Testbed(Deployment):
         """Runs an input's command as `run_command` does, and notes how it has fared."""
         was_running = self.machines[number].is_running
         may_be_refused = is_refusable or not (self.is_whole() and self.are_all_in_service)
+        self._let_servers_end(inf)  # it may ask for a reload, in any way and on any machine
         process = self.run_command(number, command)
+        self._let_servers_end(self.target.check.grace_s)
         if was_running or process.exit_status == 0:  # it may need a process that a fault has ended
             add_fates(self.commands, [(input_name, fate_of(process.exit_status, may_be_refused))])
         return process
+
+    def _let_servers_end(self, within_s: float) -> None:
+        for member in self.supervisor.members:
+            member.let_servers_end(within_s)
 
     def _await_command(
         self, process: Process, is_overdue: Callable[[], bool] | None = None

@@ -46,6 +46,14 @@ CORRECT = {
         "supervise()\nimport signal\nsignal.signal(15, lambda *_: os._exit(143))\n"
         "def react(switch): os.kill(os.getpid(), 15)"
     ),
+    "it is asked to reload": (
+        "supervise()\nimport signal\nsignal.signal(12, lambda *_: os._exit(3))\n"
+        "def react(switch): os.kill(os.getpid(), 12)"
+    ),
+    "it has waited for its signal": (
+        "supervise()\nimport signal\nsignal.pthread_sigmask(signal.SIG_BLOCK, [15])\n"
+        "def react(switch): os.kill(os.getpid(), 15); os._exit(128 + signal.sigwait([15]))"
+    ),
     "a worker for each connection fails": (
         "def on_connect(connection):\n"
         "    global selector\n"
@@ -92,6 +100,25 @@ def test_a_server_that_fails_after_a_restart_or_a_recycling_has_crashed(tmp_path
     scenario.write_text("\n".join([*map(json.dumps, restart), scenario.read_text()]))
     status, answer, _ = winnow("record", target, "-t", "ring:8", "-s", scenario)
     assert status == 1 and answer["violation"]["after_input"] == 3
+
+
+def test_an_exit_that_a_command_has_asked_for_is_no_crash_and_a_later_one_is(
+    tmp_path: Path,
+) -> None:
+    code = f"""supervise()\n{FAILS}
+import threading
+def reload():
+    while not os.path.exists("changed"): time.sleep(0.02)
+    os.remove("changed")
+    os._exit(3)
+threading.Thread(target=reload, daemon=True).start()"""
+    target = make_target(tmp_path / "target", SUPERVISED + code)
+    ask = "touch changed; while [ -e changed ]; do sleep 0.02; done"
+    lines = [{"do": "run", "replica": 0, "command": ["sh", "-c", ask]}, {"do": "settle", "wait": 5}]
+    scenario = cuts(tmp_path, 1)
+    scenario.write_text("\n".join([*map(json.dumps, lines), scenario.read_text()]))
+    status, answer, _ = winnow("record", target, "-t", "ring:4", "-s", scenario)
+    assert status == 1 and answer["violation"]["witnesses"][0]["kind"] == "status 1"
 
 
 def test_a_trace_from_before_this_rule_replays_as_it_did(tmp_path: Path) -> None:

@@ -93,6 +93,7 @@ class Member:
         self._seeds = {seed.name: seed.value_for(self.id.machine) for seed in seeds}
         self.logs: list[LogFile] = []  # those of its present build come first
         self._pids_at_rest: list[int] = []
+        self._may_be_asked_until_s = 0.0
         self._roots: dict[bool, Root | None] = {}  # by whether it is the old build's
         self.run_as(self.around.target, self.spec, self.placeholders)
         self._context = self.own_context  # the commands of inputs and invariants always have this
@@ -246,12 +247,20 @@ class Member:
         self.process.ends_with_any_death = seeks_crashes and self.around.options.sees_children_die
         self.is_alive, self.is_due, self.is_overdue = True, False, False
 
+    def let_servers_end(self, within_s: float) -> None:
+        """For so long, the exit of one may be what it was asked for, and is no crash."""
+        self._may_be_asked_until_s, self._pids_at_rest = self.around.poller.now_s + within_s, []
+        while self.process and self.process.servers:
+            mark_as_server(self.process.servers.pop(), is_one=False)
+
     def find_servers(self, is_settled: bool) -> None:
         """Looks for the children that serve its ports, unless they are the same as last time."""
         process, wiring = self.process, self.around.wiring
         if not (process and self.is_running and self.around.options.sees_servers_fail):
             return
-        pids = process.probe.descendants() if process.ends_with_any_death else []
+        may_fail = process.ends_with_any_death
+        may_fail &= self.around.poller.now_s >= self._may_be_asked_until_s
+        pids = process.probe.descendants() if may_fail else []
         if len(pids) < 2 or (is_settled and pids == self._pids_at_rest):
             return
         self._pids_at_rest = pids if is_settled else []
@@ -288,8 +297,7 @@ class Member:
         """
         if self.process and self.is_alive:
             self.is_stopping, self.process.ends_with_any_death = True, False
-            for pid in self.process.servers:
-                mark_as_server(pid, is_one=False)
+            self.let_servers_end(0.0)
             image = self.spec.image
             number = (image and image.stop_signal) or signal.SIGTERM
             self.process.send_signal(number, is_for_all=not image)

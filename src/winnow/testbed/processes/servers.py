@@ -7,7 +7,8 @@ parent is.
     a launcher listens, and its child accepts   the child is one, as it has all the switches
     a worker for each connection                none of those has them all
 
-A server that exits with 0, or after SIGTERM, has been recycled, and has not failed. Servers are
+A server has been recycled, and has not failed, if it exits with 0 or may have been asked to: by a
+signal such as SIGTERM or SIGHUP, or by an input's command within the last `grace`. Servers are
 found while they live, since a program may close its sockets on its way out.
 """
 

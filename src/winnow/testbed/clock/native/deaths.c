@@ -86,6 +86,12 @@ static bool is_a_server(pid_t process)
     return !prlimit(process, RLIMIT_LOCKS, NULL, &mark) && mark.rlim_cur == (rlim_t)process;
 }
 
+static bool asks_to_end(int signal)
+{
+    return signal == SIGTERM || signal == SIGINT || signal == SIGQUIT || signal == SIGHUP ||
+           signal == SIGUSR1 || signal == SIGUSR2;
+}
+
 static void let_end(pid_t process)
 {
     struct rlimit mark;
@@ -96,7 +102,7 @@ static void let_end(pid_t process)
 bool dies_of_signal(pid_t thread, int signal)
 {
     siginfo_t about;
-    if (signal == SIGTERM || signal == SIGINT || signal == SIGQUIT)
+    if (asks_to_end(signal))
         let_end(proc_number(thread, "status", "Tgid: %ld"));
     if (!is_a_fault(signal) || ptrace(PTRACE_GETSIGINFO, thread, 0, &about) ||
         !look_at(thread, signal, &fatal))
@@ -155,7 +161,8 @@ bool begin_report(int lifeline)
 {
     char path[64], news[64];
     bool has_no_fault = !fatal.signal && caught_by(stopped)->thread != stopped;
-    bool has_failed = status > 0 && is_a_server(fatal.process);
+    /* No tracer sees a signal that `sigwait` takes, but by custom the status then names it. */
+    bool has_failed = status > 0 && !asks_to_end(status - 128) && is_a_server(fatal.process);
     const char *word = has_no_fault ? "failing" : "dying";
     int size = snprintf(news, sizeof news, "\n%s %d %d\n", word, fatal.process, status);
     if (has_failed)
