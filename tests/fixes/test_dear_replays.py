@@ -1,4 +1,4 @@
-"""Where a `grace` or a start is dear, a check saves on them, and lets no false fix through."""
+"""Where `grace` is dear, a check saves on it, and lets no false fix through."""
 
 import random
 from collections.abc import Callable, Sequence
@@ -12,12 +12,7 @@ from msgspec.structs import replace
 from tests.fixes.scripted import DOWN, UP, build, record
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import Pace, check_build
-from winnow.fixes.neighbourhood import (
-    after_a_round,
-    in_shared_starts,
-    neighbours_of,
-    with_many_delays,
-)
+from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.fixes.reports import FixReport
 from winnow.replay import playing as playing_module
@@ -80,47 +75,26 @@ def test_each_round_of_a_long_ending_still_watches_all_of_grace(
     assert [each.attempt().outcome for each in replayers] == ["missed", "reproduced"]
 
 
-def test_each_round_of_a_shared_start_has_its_own_delay(flap: Trace, tmp_path: Path) -> None:
-    delayed = with_many_delays(Replayer(flap).whole_plan(), [1, 2, 20, 3], None)
-    (shared,) = in_shared_starts(delayed, 1).values()
-    new = load_target(build(tmp_path / "new", RACE.format(15, 25), grace=60))
-    attempt = Replayer(playing(flap, shared.plan), new).attempt()
-    assert (attempt.outcome, attempt.rounds) == ("reproduced", 3)
+# Takes the delay before the last input. It gives from when to when the violation stands, if it comes.
+Harm = Callable[[float], tuple[float, float] | None]
 
 
-def test_the_old_build_shows_whether_its_bug_needs_a_fresh_start(
-    flap: Trace, tmp_path: Path
-) -> None:
-    (second,) = after_a_round(Replayer(flap).whole_plan()).values()
-    trace = playing(flap, second.plan)
-    for changes, outcome in (4, "reproduced"), (99, "missed"):
-        new = build(tmp_path / str(changes), f"if len(changed_at) == {changes}: crash()", grace=60)
-        attempt = Replayer(trace, load_target(new)).attempt()
-        assert (attempt.outcome, attempt.rounds) == (outcome, 2)
-
-
-# Takes the delay before the last input and the number of the round. It gives from when to when the
-# violation stands, if it comes.
-Harm = Callable[[float, int], tuple[float, float] | None]
-
-
-def never(_delay_s: float, _round: int) -> None:
+def never(_delay_s: float) -> None:
     return None
 
 
-def always(_delay_s: float, _round: int) -> tuple[float, float]:
+def always(_delay_s: float) -> tuple[float, float]:
     return 0, 99
 
 
 @dataclass
 class Dear:
-    """Builds whose replays glance whenever they may. It counts starts and whole watches."""
+    """Builds whose replays glance whenever they may. It counts whole watches."""
 
     old: Harm
     new: Harm
     rate: float = 1.0
     at_once: int = 4
-    starts: int = 0
     watches: int = 0
     chance: random.Random = field(default_factory=lambda: random.Random(1))
 
@@ -128,32 +102,28 @@ class Dear:
         return [*map(self._attempt, orders)]
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
-        self.starts, self.watches = self.starts + 1, self.watches + (not order.may_glance)
+        self.watches += not order.may_glance
         plan, watch_s = stored_plan(order.trace.cover), 3 if order.may_glance else 60
-        rounds = (plan.cues, *plan.later_rounds) if plan else ((),)
+        inputs = [each.line for each in plan.cues if each.number is not None] if plan else []
+        harm = (self.old if order.is_control else self.new)(inputs[-1].wait_s if inputs else 0)
         made = Attempt("missed", "", skipped_s=60, is_a_glance=order.may_glance)
-        for number, cues in enumerate(rounds, 1):
-            inputs = [each.line for each in cues if each.number is not None]
-            build = self.old if order.is_control else self.new
-            harm = len(inputs) != 1 and build(inputs[-1].wait_s if inputs else 0, number)
-            if harm and harm[0] < watch_s < harm[1] and self.chance.random() < self.rate:
-                return replace(
-                    made, outcome="reproduced", violation=order.trace.cover.summary.violation
-                )
-        return replace(made, rounds=len(rounds))
+        if harm and harm[0] < watch_s < harm[1] and self.chance.random() < self.rate:
+            return replace(
+                made, outcome="reproduced", violation=order.trace.cover.summary.violation
+            )
+        return made
 
     def check(self, flap: Trace, is_hurried: bool = True) -> FixReport:
-        slow = replace(flap, summary=replace(flap.summary, startup_s=3.0))
-        trace = FailingTrace("trace", encode_trace(slow))
+        trace = FailingTrace("trace", encode_trace(flap))
         return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried))
 
 
 @pytest.mark.parametrize("is_hurried", [False, True])
-def test_a_true_fix_takes_few_starts_and_fewer_whole_watches(flap: Trace, is_hurried: bool) -> None:
+def test_a_true_fix_takes_few_whole_watches(flap: Trace, is_hurried: bool) -> None:
     site = Dear(always, never)
     found = site.check(flap, is_hurried)
     assert (found.verdict, "the 57 delays" in found.reason) == ("fixed", True)
-    assert (site.starts < 60, site.watches < 25) == (True, True)
+    assert site.watches < 25
 
 
 @pytest.mark.parametrize(
@@ -162,17 +132,12 @@ def test_a_true_fix_takes_few_starts_and_fewer_whole_watches(flap: Trace, is_hur
         (always, lambda *_: (0, 20), "fixed"),
         (lambda *_: (30, 99), never, "fixed"),
         (always, lambda *_: (30, 99), "still-there"),
-        (always, lambda delay_s, _: (0, 99) if 0.2 < delay_s < 0.23 else None, "still-there"),
-        (always, lambda delay_s, _: (30, 99) if 0.05 < delay_s < 0.2 else None, "still-there"),
-        (
-            lambda _, round: (0, 99) if round == 1 else None,
-            lambda delay_s, round: (0, 99) if round == 1 and 0.2 < delay_s < 0.23 else None,
-            "still-there",
-        ),
+        (always, lambda delay_s: (0, 99) if 0.2 < delay_s < 0.23 else None, "still-there"),
+        (always, lambda delay_s: (30, 99) if 0.05 < delay_s < 0.2 else None, "still-there"),
     ],
-    ids=["mends in time", "was late", "is late", "moved", "moved and late", "needs a fresh start"],
+    ids=["mends in time", "was late", "is late", "moved", "moved and late"],
 )
-def test_the_verdict_is_that_of_whole_watches_and_fresh_starts(
+def test_the_verdict_is_that_of_whole_watches(
     flap: Trace, old: Harm, new: Harm, verdict: str
 ) -> None:
     assert Dear(old, new).check(flap).verdict == verdict

@@ -127,9 +127,13 @@ class BugCheck:
         self._take(None if is_hurried else 1)
 
     def _take(self, most: int | None = None) -> None:
+        """Reads further trials. It stops at one that may not be needed, since those come last."""
         try:
-            for trial in islice(self._untaken, most):
-                self._trials.append(trial)
+            if not self._trials or self._is_needed(self._trials[-1]):
+                for trial in islice(self._untaken, most):
+                    self._trials.append(trial)
+                    if not self._is_needed(trial):
+                        break
         except BadInputError as error:  # a trace cannot be read, or not be compared with the build
             self._obstacle = str(error)
 
@@ -178,7 +182,7 @@ class BugCheck:
         """
         if not self._is_hurried:
             return [(self._result, False)]
-        deciding = dict.fromkeys(it for each in self._others for it in each.unless_seen_in)
+        deciding = dict.fromkeys(filter(None, (each.unless_seen_in for each in self._others)))
         on_old = [(each, True) for each in deciding] * self._assurance.replays_to_see(_DEPENDABLE)
         return self._wishes(self._result) + on_old
 
@@ -284,10 +288,8 @@ class BugCheck:
         )
 
     def _is_needed(self, trial: PairedReplays) -> bool:
-        return not any(
-            hits_among(other.of_old) or (other, True) in self._wishes(other)
-            for other in trial.unless_seen_in
-        )
+        other = trial.unless_seen_in
+        return not (other and (hits_among(other.of_old) or (other, True) in self._wishes(other)))
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
@@ -341,10 +343,10 @@ class BugCheck:
         traces = (each for each in self._others if each.result is None)
         if skipped := [each.name for each in traces if any(it.skipped_s for it in each.of_new)]:
             yield f"so may one that needs both real time and the {' or the '.join(skipped)}"
-        if delays := self._delays_tried():
+        if delays := sum(each.kind == "one-of-many-delays" for each in self._others if each.new):
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
-        if any(it.is_a_glance or each.delays > 1 for each in self._others for it in each.of_new):
-            yield "so may one that only a related run shows, if it is late or needs a fresh start"
+        if any(it.is_a_glance for each in self._others for it in each.of_new):
+            yield "so may one that only a related run shows, if its harm comes over 3 s late"
         if longest_s := max(map(_ending_survived_s, self._trials)):
             longest = f"{self._result.name} with {longest_s:,.0f} s more at its end"
             yield f"so may a later timer, since the longest run that it survives is the {longest}"
@@ -357,11 +359,6 @@ class BugCheck:
             ]:
                 yield f"but the {trial.name} meets another bug ({count(others).complaint})"
                 break
-
-    def _delays_tried(self) -> int:
-        made = [each for each in self._others if each.kind == "one-of-many-delays" and each.new]
-        alone = sum(each.delays == 1 for each in made)
-        return alone or sum(each.delays for each in made)
 
     def _doubts(self) -> Iterator[str]:
         """Yields each reason for which the new build cannot pass, or "", the weightiest first."""

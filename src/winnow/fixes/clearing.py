@@ -22,9 +22,7 @@ from winnow.fixes.judging import control_for, judged_by, runs_for, under_each_ju
 from winnow.fixes.neighbourhood import (
     WIDEST_STEP_S,
     Neighbour,
-    after_a_round,
     finer_delays,
-    in_shared_starts,
     neighbours_of,
     with_delays,
     with_many_delays,
@@ -53,9 +51,6 @@ from winnow.trace.targets.target import Target
 _ROUND_IN_SLOTS = 4
 _REPLAYS_AT_A_GLANCE = 2
 _WORTH_SKIPPING_S = 1.0  # of idle time in a replay
-# If a controller takes this long to start, and fewer replays run at once than this, then up to so
-# many delays share one start.
-_DEAR_START_S, _FEW_AT_ONCE, _DELAYS_FOR_A_START = 2.0, 32, 20
 
 
 class Pace(NamedTuple):
@@ -130,7 +125,7 @@ def _compare(
     in_this_round: set[tuple[PairedReplays, bool]] = set()
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
-        for trace, trial in _with_neighbours(iter(traces), site.at_once < _FEW_AT_ONCE):
+        for trace, trial in _with_neighbours(iter(traces)):
             if trial.result is None:
                 recorded = trace.cover.header.target
                 judged = comparable_build(recorded, build)  # which may refuse it
@@ -208,7 +203,7 @@ def rounds_that_hits_took(result: Trace) -> int | None:
 
 
 def _with_neighbours(
-    traces: Iterator[FailingTrace], may_share_starts: bool
+    traces: Iterator[FailingTrace],
 ) -> Iterator[tuple[Replayable, PairedReplays]]:
     """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
     different timing, and then the bug's other traces.
@@ -229,9 +224,7 @@ def _with_neighbours(
     few_rounds = rounds_that_hits_took(trace) if own_plan.repeat > 1 else None
     steering_seed = steering_seed_in(own_plan.seeds)
 
-    def copies(
-        neighbours: dict[str, Neighbour], *unless_seen_in: PairedReplays
-    ) -> Iterator[tuple[VariedTrace, PairedReplays]]:
+    def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
         for words, (plan, kind, ending_s) in neighbours.items():
             name = f"{result.name} {words}"
             varied = replace(trace, attachments={PLAN: msgpack.encode(plan)})
@@ -240,31 +233,10 @@ def _with_neighbours(
                 name, result.violation, of_result, has_other_seeds, kind, ending_s
             )
             replays.is_minimal = result.is_minimal
-            replays.unless_seen_in = unless_seen_in
-            replays.delays += len(plan.later_rounds) * (kind == "one-of-many-delays")
             replays.lacks_steering = steering_seed_in(plan.seeds) != steering_seed
             yield VariedTrace(name, varied), replays
 
-    def many_delays(
-        delayed: dict[str, Neighbour], *unless_seen_in: PairedReplays
-    ) -> Iterator[tuple[VariedTrace, PairedReplays]]:
-        """They share starts if those are dear, and if the old build shows that they may."""
-        starts = math.ceil(len(delayed) / _DELAYS_FOR_A_START) if second_round else 0
-        yield from copies(in_shared_starts(delayed, starts), *unless_seen_in)
-        yield from copies(delayed, *unless_seen_in, *(each for _, each in second_round))
-
-    near = neighbours_of(own_plan, few_rounds=few_rounds)
-    delayed = {words: it for words, it in near.items() if it.kind == "one-of-many-delays"}
-    is_dear = may_share_starts and trace.summary.startup_s >= _DEAR_START_S
-    second_round = [*copies(after_a_round(own_plan))] if is_dear and delayed else []
-    # The longest replays go first, so that no core waits for them at the end.
-    endings = {words: it for words, it in near.items() if it.ending_s and second_round}
-    others = copies({words: it for words, it in near.items() if words not in delayed | endings})
-    yield from copies(endings)
-    if second_round:
-        yield from chain(second_round, many_delays(delayed), others)
-    else:
-        yield from chain(others, many_delays(delayed))
+    yield from copies(neighbours_of(own_plan, few_rounds=few_rounds))
     for each in traces:
         replays = PairedReplays(
             each.name,
@@ -278,4 +250,6 @@ def _with_neighbours(
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
     for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
         yield probe, replays
-        yield from many_delays(with_many_delays(own_plan, finer_delays(), few_rounds), replays)
+        for varied, finer in copies(with_many_delays(own_plan, finer_delays(), few_rounds)):
+            finer.unless_seen_in = replays
+            yield varied, finer

@@ -26,8 +26,7 @@ from msgspec.structs import replace
 from winnow.fixes.pairs import NeighbourKind
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue
-from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
-from winnow.trace.scenarios.rounds import can_repeat
+from winnow.trace.scenarios.lines import Line, Ordering
 
 # The long ending lasts this many times the longer of `grace` and the result's own longest wait.
 _ENDING_FACTOR = 30
@@ -112,31 +111,6 @@ def with_many_delays(
     """Several of these fall in one window, so `few_rounds` do for each if the result repeats."""
     shorter = replace(plan, repeat=min(plan.repeat, few_rounds or plan.repeat))
     return with_delays(shorter, delays_s, "one-of-many-delays")
-
-
-def in_shared_starts(delayed: dict[str, Neighbour], starts: int) -> dict[str, Neighbour]:
-    """Plays these delays as the rounds of a few runs, each of which has short and long ones."""
-    plans, shared = [each.plan for each in delayed.values()], {}
-    for at in range(min(starts, len(plans))):
-        first, *later = plans[at::starts]
-        cues = tuple(each.cues for each in later)
-        plan = replace(first, repeat=1 + len(later), later_rounds=cues, has_steady_master=False)
-        words = f"{[*delayed][at]}, or one of {len(later)} longer delays"
-        shared[words] = Neighbour(plan, "one-of-many-delays")
-    return shared
-
-
-def after_a_round(plan: ReplayPlan) -> dict[str, Neighbour]:
-    """Plays all but the last input, undoes that, and then plays the result. A bug that comes in
-    this needs no fresh start. There is none if the result repeats already, or cannot be undone.
-    """
-    last = max(at for at, cue in enumerate(plan.cues) if cue.number is not None)
-    if plan.repeat > 1 or not can_repeat(cue.line for cue in plan.cues if cue.number is not None):
-        return {}
-    cues = (*plan.cues[:last], Cue(SETTLE, is_last=True))
-    twice = replace(plan, cues=cues, repeat=2, later_rounds=(plan.cues,), edges=())
-    twice = replace(twice, has_steady_master=False, is_neighbour=True)
-    return {"after a round without its last input": Neighbour(twice)}
 
 
 def finer_delays() -> Iterator[float]:

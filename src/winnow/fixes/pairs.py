@@ -47,9 +47,8 @@ class PairedReplays:
     has_other_seeds: bool = False
     kind: NeighbourKind = "paired"
     ending_s: float = 0.0  # how much longer than the result it waits at its end
-    # It is needed only if the old build passes all of these other neighbours.
-    unless_seen_in: tuple["PairedReplays", ...] = ()
-    delays: int = 1  # how many it tries in one start, if it is of the many delays
+    # It is needed only if the old build passes that other neighbour.
+    unless_seen_in: "PairedReplays | None" = None
     is_minimal: bool = False  # it is a certified result, or the neighbour of one
     lacks_steering: bool = False  # the result is steered by a seed, and this is not
     is_original: bool = False  # the result was cut from it, and it may have ended in two bugs
@@ -87,7 +86,7 @@ class PairedReplays:
         if is_old:
             has_one = not self.is_measured or any(not it.is_a_glance for it in hits_among(self.old))
         else:
-            has_one = self.kind == "one-of-many-delays" and self.delays == 1
+            has_one = self.kind == "one-of-many-delays"
             has_one |= bool(self.chances_in([it for it in self.new if not it.is_a_glance]))
         return has_one or not is_first
 
@@ -160,8 +159,6 @@ class PairedReplays:
 
     def _was_a_chance(self, attempt: Attempt) -> bool:
         seen = attempt.violation
-        if attempt.outcome == "missed" and attempt.rounds < self.delays:
-            return False  # it has left some of them untried
         if attempt.outcome != "missed" or seen is None or not self.is_measured:
             return attempt.outcome != "inconclusive"
         return attempt.is_played_out or self._is_second_bug(seen)

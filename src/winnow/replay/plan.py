@@ -51,8 +51,6 @@ class ReplayPlan(Struct, frozen=True):
     # violations of other bugs, since the one that is sought may yet come.
     is_neighbour: bool = False
     ending_real_s: float = 0.0  # unless it is 0, the last wait is cut short after so much real time
-    # Of a neighbour: the cues of the rounds after the first, which all have that one's variant.
-    later_rounds: tuple[tuple[Cue, ...], ...] = ()
     seeds: tuple[Seed, ...] = ()  # those that are not drawn afresh
     variant: int = 0  # of the first round. The cues are those of variant 0
     repeat: int = 1
@@ -118,7 +116,7 @@ def _flaw_in(plan: ReplayPlan, trace: Trace | Cover) -> str:
     """Names something that a plan refers to and lacks, if there is any."""
     if not plan.cues or (plan.violation and not plan.violation.witnesses):
         return "it has no lines, or its violation has no evidence"
-    if plan.repeat < 1 or plan.variant < 0 or len(plan.later_rounds) not in (0, plan.repeat - 1):
+    if plan.repeat < 1 or plan.variant < 0:
         return "it has no such round"
     for each in plan.edges:
         if each.cue not in range(len(plan.cues)):

@@ -93,9 +93,6 @@ class ReplayPlayer(Player):
         self._run.has_rounds_left = self.rounds < self._plan.repeat
         super().play(map(keeping_its_calm, cues))
 
-    def _variant_of(self, round_index: int, first_variant: int) -> int:
-        return super()._variant_of(0 if self._plan.later_rounds else round_index, first_variant)
-
     def _may_go_on(self) -> bool:
         is_stopped = self._drift or self.has_had_enough()
         return super()._may_go_on() and not is_stopped and can_repeat(self._went_in.values())
@@ -113,7 +110,7 @@ class ReplayPlayer(Player):
     def _for_next_round(self, cues: Sequence[Cue]) -> Sequence[Cue]:
         """Leaves the inputs their numbers, so that a violation names them as the recording does."""
         self._rounds_began_at.append(self._testbed.recording.next_position)
-        return self._plan.later_rounds[self.rounds - 2] if self._plan.later_rounds else cues
+        return cues
 
     def _renumber_earlier_rounds(self) -> None:
         recording, starts = self._testbed.recording, self._rounds_began_at

@@ -107,15 +107,12 @@ class Player:
                     return
                 self._gate.begin_round()
                 cues = self._for_next_round(cues)
-            variant = 0 if first_variant is None else self._variant_of(at, first_variant)
+            variant = 0 if first_variant is None else (first_variant + at) % VARIANTS
             self._cast.begin_round(variant, self._shift_for(self._part) if self._part else 0)
             self._went_in = {}
             self.play(replace(cue, line=with_waits_of(variant, cue.line)) for cue in cues)
             if not self._may_go_on():
                 return
-
-    def _variant_of(self, round_index: int, first_variant: int) -> int:
-        return (first_variant + round_index) % VARIANTS
 
     def _shift_for(self, part: Part) -> int:
         """How far the live replica that has this part is from the one that the scenario names."""
