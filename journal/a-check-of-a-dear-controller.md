@@ -19,17 +19,17 @@ So 145 replays cost 2,000 s, and their starts alone nearly all that the aim allo
 |---|---|---|
 | Only a replay's last round watches all of `grace` | 10 s a round | The certificate's rounds never did, and those of the long ending still do |
 | Most replays of both builds only *glance* at 3 s, of a sound network or of the sought violation | 14 s becomes 6 | The two of a pair stay alike, so the bound of 1 in 128 holds. Anything amiss in a glance of the new build, or too few hits in the old one's, has the trace replayed in full. Each trace is watched in full once, and the result seven times more |
-| Up to 20 delays share a start | 57 delays cost 165 s, and not 330 with glances alone | The old build must first show that its bug comes after an undone round. If not, each delay gets a fresh start |
-| A replay in real time lends its core while one is idle | the seven take 70 s beside the others, and not 130 s of all cores | A starved replay never counted |
+| A replay in real time lends its core while one is idle, and a long skipping one a third of it | the seven take 70 s beside the others, and not 130 s of all cores | A starved replay never counted |
 | Four cores hurry such a check, as 14 workers did | no core waits for the first replay | The rules are the same |
 
-A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is over 6 s. Starts are shared only if one takes 2 s, and never on a farm. So a controller that is cheap to run is checked as before.
+A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is over 6 s. So a controller that is cheap to run is checked as before.
 
-**What is given up,** on a dear controller alone: a bug that has moved to a narrow window of delays, and has *also* put its harm off by over 3 s or come to need a fresh start. A late harm in another related run has one chance to show, where it had two or more. And if a result repeats, only its last round gets all of the long ending. The verdict says each.
+**What is given up,** on a dear controller alone: a bug that has moved to a narrow window of delays, and has *also* put its harm off by over 3 s. A late harm in another related run has one chance to show, where it had two or more. And if a result repeats, only its last round gets all of the long ending. The verdict says each.
 
 ## What failed
 
-- **Lending the cores of all long watches,** since even a skipping one leaves a third of its core idle. The check took 258 s against 262. Replays took twice as long, the old build then missed in 5 of its stretched replays where it had missed in none, and those misses cost further replays.
+- **Up to 20 delays in one start,** as the rounds of one run. The 57 delays cost 125 s of CPU in place of 245, and the check took 199 s. The old build had to show first that its bug came after one undone round. An independent check then wrote a controller that races only in its first 12 s, and moved the window to 300 ms. That delay was the fifteenth round of its start, and the build was **called fixed**. A control as deep as the last round would cost most of the gain, and still say nothing of the new build. So it was taken out (`bench/alternatives/shared-starts.patch`).
+- **Lending the whole cores of all long watches,** since even a skipping one leaves a third of its core idle. The check took 258 s against 262. Replays took twice as long, the old build then missed in 5 of its stretched replays where it had missed in none, and those misses cost further replays.
 - **Pinning each replay to a core** saved a quarter of its CPU (135 s against 185). It was not kept, because it takes the true parallelism from a controller's threads, which a data race needs.
 - **A wrong guess:** that the old build's hits could be cut short alone. A violation that is often mended between 3 and 60 s would then count as a hit there and as clean on the new build, and an unchanged build would pass.
 

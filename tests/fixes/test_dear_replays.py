@@ -143,6 +143,20 @@ def test_the_verdict_is_that_of_whole_watches(
     assert Dear(old, new).check(flap).verdict == verdict
 
 
+def test_each_delay_has_a_start_of_its_own(flap: Trace) -> None:
+    """A bug may need a controller that has only just started."""
+    orders: list[ReplayOrder] = []
+
+    class Noting(Dear):
+        def run(self, asked: Sequence[ReplayOrder]) -> list[Attempt]:
+            orders.extend(asked)
+            return super().run(asked)
+
+    Noting(always, never).check(replace(flap, summary=replace(flap.summary, startup_s=30.0)))
+    plans = [stored_plan(each.trace.cover) for each in orders if " ms more" in each.trace.name]
+    assert len(plans) >= 57 and all(each and each.repeat == 1 for each in plans)
+
+
 @pytest.mark.parametrize("harm", [(0, 99), (30, 99)])
 def test_an_unchanged_flaky_bug_passes_no_more_often(flap: Trace, harm: tuple[int, int]) -> None:
     site = Dear(lambda *_: harm, lambda *_: harm, rate=0.3)
