@@ -75,7 +75,7 @@ def test_each_round_of_a_long_ending_still_watches_all_of_grace(
     assert [each.attempt().outcome for each in replayers] == ["missed", "reproduced"]
 
 
-# Takes the delay before the last input. It gives from when to when the violation stands, if it comes.
+# Takes the delay before the last input. It gives from when to when the violation stands, if at all.
 Harm = Callable[[float], tuple[float, float] | None]
 
 
