@@ -33,6 +33,8 @@ With two to a core, on a busier machine, eight replays then took 16.6 to 17.4 s,
 | With many threads, the search for stops that one signal has hidden waits for up to 0.2 ms, and longer if all are then asleep | That search went from 11% to 6%. `bench.false_skips 3 300` gave no false skip in 180,000 waits on one to three cores |
 | The clock of `grace` asks who has waited for a core in a twentieth of the real time at most | That had been a fifth of Winnow's Python. It was not timed alone |
 
+Since then only the start is slowed, because [a timeout under an input's load got no result](a-check-of-fixes-labs-and-mappings.md).
+
 [Slowing the clocks had lost before](overlapping-bursts.md). It was tried on whole traces and on a fast machine, where nothing collapses, and it left Winnow's own clock at full speed, which shortens every wait of a scenario.
 
 **What lost.** When many threads stop at once, asking for each by its id gained nothing: the dear walks are those that find no stop.

@@ -295,13 +295,15 @@ class Replayer:
         self, plan: ReplayPlan, is_whole: bool, real_time: bool, is_traced: bool
     ) -> Options:
         is_steered = steering_seed_in(plan.seeds) is not None
+        violation = self._trace.summary.violation
+        has_failed_to_start = bool(violation and violation.after_input is None)
         # A whole replay watches for all of `grace`, in case a build only delays the violation.
         options = replace(
             self._options,
             watches_out_grace=is_whole,
             probes=self._trace.summary.follows_probe,
             is_varied=plan.is_neighbour,
-            slows_when_overloaded=not (is_whole or plan.is_neighbour),
+            slows_when_overloaded=not (is_whole or plan.is_neighbour or has_failed_to_start),
             orders_timers=self._may_trace
             and (is_steered or need_tracing(it.line for it in plan.cues)),
             # If the recorded build needs the timekeeper's help, another is judged with it too.

@@ -52,7 +52,7 @@ class Options(Struct, frozen=True):
     is_varied: bool = False
     # Whether to wait idle time out, and not skip it. `RealTimeFlag` in cli/options.py says when.
     real_time: bool = False
-    # Whether all clocks slow down while a large network overloads the core (pacing/overload.py).
+    # Whether all clocks slow down while a large start overloads the core (pacing/overload.py).
     # That makes such a replay up to twice as quick on a slow machine. It is off because a timeout
     # may then not fire that would in real time. A search turns it on for the replays that skip
     # time. See journal/what-a-replay-costs-at-400-switches.md.

@@ -23,7 +23,7 @@ def large() -> Any:
         topology=Fake(switches=range(400)),
         options=Options(slows_when_overloaded=True),
         target=Fake(check=Fake(grace_s=2.0)),
-        poller=Fake(now_s=0.0, is_starting_up=False),
+        poller=Fake(now_s=0.0, is_starting_up=True),
         policy=Fake(orders=Fake(timers=[])),
         clock=clock,
     )
@@ -35,8 +35,14 @@ def speed_after(deployment: Any, awake_s: float, is_still: bool = False) -> floa
     return float(deployment.clock.speed)
 
 
-def test_only_a_long_spell_is_slowed_and_none_for_longer_than_grace(large: Any) -> None:
-    assert [speed_after(large, each) for each in (0.01, 0.5, 2.5)] == [1, SLOW_SPEED, 1]
+def test_only_a_long_spell_is_slowed_and_none_for_longer_than_twice_grace(large: Any) -> None:
+    assert [speed_after(large, each) for each in (0.01, 0.5, 4.5)] == [1, SLOW_SPEED, 1]
+
+
+def test_the_work_that_an_input_brings_keeps_its_pace_so_that_a_timeout_fires(large: Any) -> None:
+    assert speed_after(large, 0.5) == SLOW_SPEED
+    large.poller.is_starting_up = False
+    assert speed_after(large, 0.5) == 1
 
 
 def test_a_controller_that_only_spins_is_not_slowed(large: Any) -> None:
