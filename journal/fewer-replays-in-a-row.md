@@ -65,5 +65,6 @@ On four slots, the guesses and the lots took the two cases from 147 and 132 s to
 
 ## What stands in the way
 
+- [On 600 workers](where-the-time-goes-with-fewer-turns.md), the slowest search now takes 47 to 56 s.
 - A bug that comes by chance still takes 15 turns and more, and `minimize/` grew by these changes, where it should have shrunk.
 - Causes of several kinds still need one turn of long replays, and eight of them gain nothing.

@@ -86,5 +86,5 @@ def test_an_input_that_is_needless_only_by_chance_cannot_be_told_from_a_needed_o
 
 @pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
 def test_a_result_does_not_repeat_if_two_slight_cures_would_make_it_dependable() -> None:
-    for seed in (89029, 89247):
+    for seed in (89029, 89247, 89265, 89317, 89578):
         assert "dependable bugs whose result repeats" not in flaws_of(seed)[1]
