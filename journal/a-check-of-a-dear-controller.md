@@ -41,3 +41,17 @@ Without its seed the old build must fail seven times, and that was given up at a
 
 It had been so [now and then](what-the-fixes-cost.md#true-fixes), for a loop when its waits are shortened. That is another of Kestrel's bugs: the fixed build had it in 5 of 14 such replays, the old one in 7, and one with no bugs in none.
 But the old build went on to the sought black hole in 5 of those 7, and a hit kept no record of what it had passed. So the loop often seemed new. A neighbour's hit now names all that it has passed. To name only the first was not enough, since the same loop is next seen as a black hole.
+
+## The figures
+
+One certified result of Osprey's `inherited-key`, with a `grace` of 60 s and no original, on four cores of a busy machine. Each figure is one run.
+
+| | Seconds |
+|---|---|
+| A true fix, with shared starts, as the design changed | 262, 258, 199 |
+| **A true fix, as it now is** | **245**, with 844 s of CPU |
+| The unchanged build is still there | 20, which is one whole watch |
+
+So the three minutes are missed. The 57 delays and the two endings of 600 s are half of the CPU, and most of a delay is its start. A narrow race takes 236 more delays, and an original or a result that repeats costs more too. None of those was timed.
+
+`bench.false_fixes`, two checks at a time with two jobs each, found the bug in all 20 false fixes. It called 18 of 19 true fixes fixed, in 50 to 529 s. The other was `tenth-move`, which was called fixed in 4 of 4 checks once it was mended as above. Those controllers have a `grace` of 2 s, and so have no glances.

@@ -66,7 +66,7 @@ A controller that exited with a status, and was restarted by its wrapper, passed
 | a port closes when it ends | A standby that stops listening while a helper fails looks the same. Not built |
 | **it was the oldest holder of a named port, or of all the switches' connections, when the run last came to rest** | It passes helpers, forks and a worker for each connection, and catches a controller behind a launcher that keeps its port open |
 
-The tracer leaves such a child stopped at its exit. Otherwise the wrapper's "restarting" would race with Winnow's kill, and the crash would have other last words each time. It knows the child by a mark in `RLIMIT_LOCKS`, which Linux ignores, since Winnow has no channel to a watcher.
+The tracer holds such a child at its exit until Winnow has read its output. Otherwise the wrapper's "restarting" would race with Winnow's kill, and the crash would have other last words each time. At first the child was never let go, so a wrapper that prints the stack and exits lost its say, and two crashes became one. It now has 1.2 s of rest to exit, and its words and status then count as before. It knows the child by a mark in `RLIMIT_LOCKS`, which Linux ignores, since Winnow has no channel to a watcher.
 An exit with 0 is a recycling, and so is one that may have been asked for. At first only a delivered SIGTERM counted as asking, and an independent check had three correct controllers blamed: one reloaded on SIGHUP, one on SIGUSR2, and one took SIGTERM by `sigwait`. Now any such signal counts, and so does a status that names one, and any input's command for a `grace`. A controller that exits with 1 on purpose when it loses its lease is now blamed under a supervisor, as it always was without one.
 
 Still unseen: an exit with 0; a daemon with no named port, such as `ospfd` under `watchfrr`; and an exit before Winnow has looked, as in the first start, where a wrapper may rightly try again. A controller that exits at every first connection gives a crash, a failed start or no verdict by its timing. It passed in none of 12 cases, with and without a supervisor (`tests/testbed/processes/test_servers.py`).

@@ -32,6 +32,7 @@ def test_the_check_of_a_fix_stores_each_builds_files_a_few_times_and_its_logs_co
     assert as_json("fixed", bug, "--target", new, "--on-farm")["verdict"] == "fixed"
     client = connection.connect()
     jobs = [job for job in client.jobs() if job.kind == "replay"]
+    assert len(jobs) > 4
     assert sum(job.replays for job in jobs) >= 35  # each has a log, however many share a job
     assert before and len(large_blobs() - before) <= 4
     log = client.fetch(next(it.log for it in client.history(jobs[0].job).attempts if it.log))

@@ -92,6 +92,18 @@ def test_the_exit_of_a_helper_or_a_recycled_worker_is_none(
     assert status == 0, errors
 
 
+@CLOCKS
+def test_a_wrapper_that_reports_the_exit_and_ends_has_the_last_word(
+    tmp_path: Path, clock: tuple[str, ...]
+) -> None:
+    code = f"if os.fork(): print('it gave', os.wait()[1] >> 8); sys.exit(7)\n{FAILS}"
+    target, trace = make_target(tmp_path / "target", code), tmp_path / "trace"
+    winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace, *clock)
+    summary = read_trace(trace).summary
+    assert summary.violation and summary.violation.witnesses[0].kind == "status 7"
+    assert summary.log_tails[0].endswith("no route\nit gave 1")
+
+
 def test_a_server_that_fails_after_a_restart_or_a_recycling_has_crashed(tmp_path: Path) -> None:
     code = "supervise()\ndef react(switch): sys.exit(switch > 2 and 'no route')"
     target = make_target(tmp_path / "target", SUPERVISED + code)

@@ -19,7 +19,14 @@ from winnow.testbed.clock.skipping import TIMEKEEPER, SkippingClock
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
 from winnow.testbed.system import reaper
-from winnow.testbed.system.deaths import WATCHED_VARIABLE, Death, Deaths, can_watch, start_watcher
+from winnow.testbed.system.deaths import (
+    WATCHED_VARIABLE,
+    Death,
+    Deaths,
+    can_watch,
+    mark_as_server,
+    start_watcher,
+)
 from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
@@ -32,6 +39,9 @@ _WHOLE_LINES = 100  # the latest of those, which are not shortened
 _KEEP_UP_EVERY_S = 0.01
 _MOST_NEWS_BYTES = 1 << 16
 _REAPER_PATIENCE_S = 30.0
+# After its server's failure, a wrapper may rest and work for so long before it exits.
+_WRAPPERS_REST_S, _WRAPPERS_WORK_S = 1.2, 10.0
+_MOST_READS = 32  # which empty a pipe
 
 
 class Process:
@@ -97,6 +107,7 @@ class Process:
         self._is_born, self._is_watched = False, True
         self.tail: deque[str] = deque(maxlen=TAIL_LINES)
         self.log: deque[str] = deque(maxlen=_LOG_LINES)
+        self._keeps_lines = True
         self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.deaths = Deaths()  # of its processes that have died of a fault
         self.ends_with_any_death = False  # and not only with that of the command's own process
@@ -245,6 +256,38 @@ class Process:
                 self._poller.note_aftermath(time.monotonic() - began_s)
                 self.end_with(deaths[0].status)
 
+    def see_its_server_out(self) -> None:
+        """Ends the command, whose server is failing. A wrapper may report that and exit, and its
+        words and status then count as ever. One that lives on, as to start another, has no say.
+        """
+        self._read_output()
+        status, said = (
+            self.deaths.of_a_server,
+            (self.tail.copy(), self.log.copy(), self.fresh_lines),
+        )
+        while self.servers:
+            mark_as_server(self.servers.pop(), is_one=False)
+        began_s = awake_s = time.monotonic()
+        while self.exit_status is None and (now_s := time.monotonic()) < awake_s + _WRAPPERS_REST_S:
+            if now_s < began_s + _WRAPPERS_WORK_S and self.is_awake():
+                awake_s = now_s
+            _is_readable(self._lifeline.fileno(), _KEEP_UP_EVERY_S)
+            self._poller.keep_up()
+            self._read_output()
+            self.read_news()
+        self._poller.note_aftermath(time.monotonic() - began_s)
+        if self.exit_status is None:
+            self.end_with(status)
+            self.tail, self.log, self.fresh_lines = said
+            self._keeps_lines = False
+        else:
+            self.deaths.of_a_server = 0
+
+    def _read_output(self) -> None:
+        for _ in range(_MOST_READS):
+            if self._is_watched and _is_readable(self._output.descriptor, 0):
+                self._output.serve(self._poller)
+
     def end_with(self, status: int) -> None:
         """Takes the end of one of the command's processes for that of the command."""
         self.kill()
@@ -267,6 +310,8 @@ class Process:
         self._output.close(self._poller)
 
     def keep_line(self, line: str) -> None:
+        if not self._keeps_lines:
+            return
         self.tail.append(line[:SHORTENED_LINE])
         if len(self.log) >= _WHOLE_LINES:
             self.log[-_WHOLE_LINES] = self.log[-_WHOLE_LINES][:SHORTENED_LINE]

@@ -137,7 +137,8 @@ class Supervisor:
             for death in process.deaths.excused:
                 self._warn_of(member, death)
         if process.deaths.of_a_server and process.exit_status is None:
-            process.end_with(process.deaths.of_a_server)
+            member.read_logs()
+            process.see_its_server_out()
         for death in endings:
             self._judge(member, death)
 

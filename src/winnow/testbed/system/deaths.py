@@ -76,7 +76,7 @@ class Deaths:
 
 
 def mark_as_server(pid: int, is_one: bool = True) -> None:
-    """Has the tracer report a failing exit of this process, and hold it there to be killed."""
+    """Has the tracer report a failing exit of this process, and hold it there while it is one."""
     with suppress(OSError, ValueError):
         _, highest = resource.prlimit(pid, _RLIMIT_LOCKS)
         resource.prlimit(pid, _RLIMIT_LOCKS, (pid if is_one else highest, highest))

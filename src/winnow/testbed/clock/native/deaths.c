@@ -4,8 +4,8 @@
  * such as a JVM, take faults as a part of their work. So the registers of each caught fault are kept,
  * and count only if the process dies in that fault's handler, or of the same signal.
  *
- * A process that Winnow has marked as a server (see processes/servers.py) is left stopped at a failing
- * exit. Its supervisor then never learns of that, so the log ends with the server's own last words.
+ * A process that Winnow has marked as a server (see processes/servers.py) is held at a failing exit
+ * until Winnow takes the mark off. So Winnow can tell its last words from what its supervisor says.
  *
  * system/unwinder.py does the reading, and system/deaths.py reads what the two write to Winnow.
  */
@@ -157,6 +157,21 @@ static void become_unwinder(int lifeline)
     _exit(1);
 }
 
+static bool hold_while_marked(struct report *report)
+{
+    pid_t waiter = fork();
+    if (waiter == 0) {
+        prctl(PR_SET_PDEATHSIG, SIGKILL);
+        for (int waited_ms = 0; waited_ms < 1000 * LONGEST_READING_S; waited_ms++)
+            if (!is_a_server(fatal.process) || usleep(1000))
+                break;
+        _exit(0);
+    }
+    if (waiter > 0)
+        *report = (struct report){waiter, stopped, 0};
+    return waiter > 0;
+}
+
 bool begin_report(int lifeline)
 {
     char path[64], news[64];
@@ -167,12 +182,12 @@ bool begin_report(int lifeline)
     int size = snprintf(news, sizeof news, "\n%s %d %d\n", word, fatal.process, status);
     if (has_failed)
         size += snprintf(news + size, sizeof news - size, "server %d\n", status);
-    bool is_told = send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT) == size;
-    if (has_no_fault)
-        return has_failed && is_told; /* Winnow kills it */
+    send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT);
     struct report *report = reports;
     while (report < reports + MOST_REPORTS && report->unwinder)
         report++;
+    if (has_no_fault)
+        return has_failed && report < reports + MOST_REPORTS && hold_while_marked(report);
     snprintf(path, sizeof path, "/proc/%d/mem", fatal.thread);
     int memory = open(path, O_RDONLY); /* some systems let only its tracer open that */
     pid_t unwinder = memory < 0 || report == reports + MOST_REPORTS ? -1 : fork();
