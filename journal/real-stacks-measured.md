@@ -52,3 +52,61 @@ It costs exactness there: 14 of 20 have just the planted inputs, where 19 had. O
 - **Deafness of all replicas from the derived key on.** It hit for a link's failure, and missed for a switch's return, where the leader lost its answer and wrote again.
 - **A reset of the second switch's channel,** to give it another master. The first replica took it back. A channel that stays down is no better, since then nothing is judged. It must come back after a wait.
 - **Tying the blamed input to any key on the frame's way.** A host's move was then taken for the cause of a missed port.
+
+## Both errors of "the same bug"
+
+The first seven strong faults of 14 failures of frames were replayed once each, with all bugs on, and labelled by the controllers' notes. **These are the failures that the rules were tuned on.** The builds offer different faults, so their totals differ.
+
+| | `7b136cb1` | `5c22bc4f` |
+|---|---|---|
+| Another bug counted | 2 of 8 | **0 of 6** |
+| The recorded bug refused | 15 of 34 | 13 of 39 |
+| Failures that some fault brought back | 7 of 14 | 11 of 14 |
+
+So the judgement is hardly less strict than it was. Six of the 13 missed another key than the recording did, and the rest did another harm. Osprey-frames 1013 is **worse**: its one hit had also missed news of the hurt host, and is now refused.
+Its diagnosis blames the wrong input, so the fault that forces its very mishap does not count either, since that harms another place. To count it, a certificate would have to carry the recording's mishaps.
+
+## Fresh seeds
+
+These are of `5c22bc4f`, on seeds 5001 and up, which nobody had looked at. Each search had four cores of a quiet machine of 32, and 300 s. An audit is ten replays with only the recorded bug on and **idle time skipped**, and two on the correct build.
+A good result is certified, has a dozen events at most, comes back nine times, and passes the correct build. The figures of `7b136cb1` on such a machine were lost, so **this is no comparison**.
+
+| | Good | By bug | Repeats | States a doubt | Median seconds to the first result |
+|---|---|---|---|---|---|
+| Gannet | 21 of 24 | `orphan-node` 6/6, `unsent-delete` 6/6, `vanished-predecessor` 5/5, `watch-gap` 4/6, `reborn-node` 0/1 | 1 | 0 | **159** |
+| Osprey | 13 of 14 | `inherited-key` 8/8, `late-watch` 3/4, `early-repair` 2/2 | 0 | 5 | 81 |
+| Plover | 10 of 11 | `cleared-backlog` 5/5, `forgotten-script` 4/4, `deaf-subscriber` 1/2 | 0 | 0 | 56 |
+
+**The aim is not met.** That is 44 of 49, but the draw was not equal, since the fuzzer found too few of the hard bugs. With each of these eleven bugs weighted alike, it is 81%.
+No search had `zombie-write` or `endless-lock`, which the fuzzer never found. None of the 45 certified results is of another bug, or fails the correct build. So the five doubts were all false.
+Gannet's first result should come by 130 s. Its batch takes about 85 s, and five or more replays go before that, two of them alone.
+
+The traces of the misses were not kept, so their causes are read from their lines alone.
+
+| Miss | What its line shows |
+|---|---|
+| Gannet 5001, `watch-gap` | 13 strong faults ended in the recorded violation, and were refused as another bug. A cut hit too late |
+| Gannet 5019, `watch-gap` | Eight strong faults ended in another violation. Nothing hit |
+| Gannet-rare 5002, `reborn-node` | No rule forces its accident. Three deaf forms were refused, and no cut hit |
+| Osprey 5006, `late-watch` | No strong fault hit. A cut of 45 inputs did, and failed its batch |
+| Plover 5010, `deaf-subscriber` | No strong fault hit alone. The result has 15 events, and repeats |
+
+## Tern's first try
+
+[Tern](a-sample-in-go.md) was searched as a black box by `7b136cb1`, and nothing was tuned on it. Of 12 fuzz runs, two for each bug, five failed. Their searches ran four at a time on eight cores of a busy machine. One more had four quiet cores.
+
+| Bug | Searches | Outcome |
+|---|---|---|
+| `quiet-heir` | 2 | one good, with 11 events at 230 s; one certified with 13 events |
+| `lost-wakeup` | 2 | hits, but no certificate |
+| `twin-connection` | 2 | one with no hit; one with 43 inputs, whose batch was cut off by the time limit |
+| the other three | 0 | the fuzzer did not find them |
+
+**That is 1 good result of 6.** No strong fault hit in any of them. So the figures above are what the rules give for accidents that they were written for, and a race inside a controller is left to cuts, which are too slow for 300 s.
+
+## What stands in the way now
+
+- A search whose strong faults all miss makes only 15 to 45 replays. Its guesses play six rounds each, which took 20 to 40 s on Osprey, where a start takes 3. Rounds should be limited by their seconds.
+- A stale key of another family is refused, though it is mostly the same bug. Nothing in the calls tells that from a second cache with a bug of its own.
+- The lone replays could run while a batch sleeps, which would save Gannet about 20 s. No start-up is shared between trials, and Winnow's share of the CPU is [as it was](steered-runs.md#winnows-share-of-the-cpu).
+- A recording with both a doubled and a left key still needs a replay with both. None of the 17 searches of a switch with no master on Gannet failed for that.
