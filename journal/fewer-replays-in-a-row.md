@@ -51,6 +51,26 @@ The model had the outlines of eight recorded traces of `crowded-bucket`, a repla
 
 On four slots, the guesses and the lots took the two cases from 147 and 132 s to 80 and 109 s.
 
+The last row still tried a form with no orderings early, which was dropped and costs a turn.
+
+## On seeds that were not used in tuning
+
+These compare the commits just before and after the change, in models. `bench.minimizing.hard --seed 5000 --runs 5 --guesses on` has 15 slots, and no overlapped bursts. All 90 results were exact.
+
+| Cause | Before: median, worst seconds | After |
+|---|---|---|
+| three of one kind, and the last | 44, 58 | 24, 33 |
+| four far apart | 43, 69 | **51**, 60 |
+| a burst long ago | 47, 62 | **49, 75** |
+| four, seven times in ten | 75, 88 | 58, 62 |
+| four, on all 400 switches only | 71, 91 | 62, 71 |
+| four, and a timer | 87, 104 | 63, 81 |
+| eight far apart | 106, 313 | 93, 106 |
+| any restart, and two more | 67, 168 | 56, 73 |
+| any 24 of one kind | 44, 132 | **45**, 63 |
+
+Slow and flaky stacks on few cores are as they were. `bench.searching.one_machine --runs 30` has the same counts in all ten rows, and times within a second. Five bugs of `bench.searching.model --slots 4` are within 3% in time. Of 300 bugs of `bench.searching.random_bugs --seed 61001`, 10 kept a needless input against 11, and 5 had no result against 4.
+
 ## What failed
 
 - **We expected the ledger to be the wait between tasks.** A permit takes 0.00 s typically, and 0.38 s once in a hundred. The gaps that we read were a coordinator that put off its next plan, and hits of machines that were not yet trusted, which count only after an audit. So the writes stay as they are.
@@ -66,5 +86,5 @@ On four slots, the guesses and the lots took the two cases from 147 and 132 s to
 ## What stands in the way
 
 - [On 600 workers](where-the-time-goes-with-fewer-turns.md), the slowest search now takes 47 to 56 s.
-- A bug that comes by chance still takes 15 turns and more, and `minimize/` grew by these changes, where it should have shrunk.
-- Causes of several kinds still need one turn of long replays, and eight of them gain nothing.
+- A bug that comes by chance still takes 15 turns and more, and `minimize/` grew by 230 lines, where it should have shrunk.
+- Causes of several kinds still need one turn of long replays, and gain little on 15 slots.
