@@ -7,7 +7,7 @@ The false fixes were written before the check's code was read, and then aimed at
 
 | Case | What Winnow said | `7b136cb1` | Now |
 |---|---|---|---|
-| A race that exists only in a controller's first 12 s, with a start of 2 s. The "fix" moves its window from 0-50 ms to 300-360 ms | **Fixed.** The old build's bug survived one undone round, so the delays shared starts, and 301 ms was the fifteenth round of its start | Still there | Each delay has a fresh start again |
+| A race that exists only in a controller's first 12 s, with a start of 2 s. The "fix" moves its window from 0-50 ms to 300-360 ms | **Fixed.** The old build's bug survived one undone round, so the delays shared starts, and 301 ms was the fifteenth round of its start | Still there | Still there, since each delay has a fresh start again |
 | A wrapper restarts a child that an input has asked to reload: SIGHUP and status 129, SIGUSR2 and 3, or SIGTERM through `sigwait` and 143 | **A crash,** in all three | No violation | Excused |
 | A controller audits 80 switches after a link fails, and dies if that takes over 0.6 s. It takes about 2 s | **No result** in 90 s, twice. Slowed replays missed 4 of 4, and those in real time hit 2 of 2 | Certified in 14 s | Only the start is slowed: 4 hits of 4, and certified in 19 s |
 | A lab's host whose only route leads elsewhere | **No violation,** since its gateway was guessed | | A blackhole |
@@ -19,12 +19,15 @@ The last needs the search for the worst path that routers have, which asks a ker
 To list a P4 program's tables in the program's order, with the ACL last, also passes a network that drops everything. No check can see that, so the manual now says which table goes first.
 
 **The slowing.** One could slow until a replay of all inputs has missed, but a farm's workers would have to share that finding. Nearly all of [the gain](what-a-replay-costs-at-400-switches.md) was in the start (20 s of 20), so only that is slowed now, and not if the recording failed in it. A timeout at the start whose harm shows later can still be missed.
+Heron on 400 switches, with a restart of a replica and two replays to a core, took 12.1 to 14.0 s with all slowed, and 12.0 to 15.0 s with only the start (four each, side by side, all without a verdict for that sharing). An earlier try, on a core with other work, was spoilt.
+
+**A miss under load.** A race moved to a window of 20 to 24 ms, with its harm 7 s later, passed all 57 delays on overloaded cores. The check was stopped after 220 of 357 replays, with no hit. On a calmer core both delays in that window hit, with and without a glance. So the load probably blurred them, and each has only one replay. `7b136cb1` was not tried.
 
 ## What held
 
 - **Fixes.** A moved race whose crash comes at a random time up to 6 s later was still there. A reload by SIGTERM, or with status 0, passed.
-- **A lab.** Three FRR routers with OSPF and iBGP, whose core has no BGP, which shows only once the direct link fails. `init`, `check` and `fuzz` worked as written. The search cut 14 inputs to that link in 46 s, and certified it after 9 minutes, since five replays waited out a `grace` of 139 s, two at a time. Half a fix reproduced, the whole was called fixed in 6 minutes, and the mended lab passed 188 inputs. A BIRD node passed. A wrong gateway, a wrong mask and `no ip forwarding` were found. No images were tried.
-- **P4Runtime.** A controller on plain grpcio passed, and failed once it forgot a rebooted switch. Eight partial or misspelt mappings gave no verdict, and named the part. Two that fit the P4Info but are untrue blamed it, as the manual warns.
+- **A lab.** Three FRR routers with OSPF and iBGP, whose core has no BGP, which shows only once the direct link fails. `init`, `check` and `fuzz` worked as written. The search cut 14 inputs to that link in 46 s, and certified it after 9 minutes, since five replays waited out a `grace` of 139 s, two at a time. Half a fix reproduced, the whole was called fixed in 6 minutes, and the mended lab passed 188 inputs. A BIRD node passed. A wrong gateway, a wrong mask, `no ip forwarding` and a firewall that guards only the direct link were found. Since a host's routes count, one that sets some with `ip` and others with `route` or a script is blamed, with words that say why. No images were tried.
+- **P4Runtime.** A controller on plain grpcio passed 598 inputs, and got a certified result once it forgot a rebooted switch. Eight partial or misspelt mappings gave no verdict, and named the part. Two that fit the P4Info but are untrue blamed it, as the manual warns.
 - **gNMI.** A manager on pygnmi passed. One that needs `/system` first got no verdict.
 - **Debugging.** `--step` with shells and `vtysh`, `--debug` with gdb held at a breakpoint for 8 s, and `--keep` with a core.
 - **A wheel** in a new environment wrote eight examples. BIRD's and Kestrel's passed `check`, and gNMI's named the missing extra.
