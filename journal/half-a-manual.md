@@ -21,3 +21,9 @@ Merging small pages was rejected. It saves few words, and would have broken the 
 ## What it showed
 
 `make site` was meant to fail on a broken link, and never had: with `--quiet`, mkdocs counts no warning, so `--strict` has nothing to act on. Three links were already broken.
+
+## A stranger's reading
+
+A reader that was kept from the source and the journal read all pages but the known issues and the figures. It marked 162 sentences that it could not follow, seven of which would have blocked a user. About 145 were rewritten, those seven among them, mostly by naming what a pronoun stood for. Several had been clear before the cut. The rewritten pages have not had a second reading.
+
+An independent check of the promises also found limits that the cut had dropped, and they were put back. With the new pages on labs, P4Runtime, debugging and one server, `docs/` and the README have about 38,500 words.
