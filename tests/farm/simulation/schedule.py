@@ -34,6 +34,7 @@ class Tally:
     replays: int
     takeovers: int  # or later tenures of a job that had gone back to wait
     ranked: int  # jobs that were moved to the front or set aside
+    matches: int
 
 
 def run_schedule(seed: int) -> Tally:
@@ -58,15 +59,23 @@ def run_leased_schedule(seed: int) -> Tally:
     return schedule.world.run(schedule.play())
 
 
+def run_matching_schedule(seed: int) -> Tally:
+    """On so many workers that searches run ahead, with failures that may end as matches."""
+    schedule = _MatchingSchedule(World(seed))
+    return schedule.world.run(schedule.play())
+
+
 class _Schedule:
     jobs = (1, 3)  # the least and the most
     machines = (2, 6)
     faults_for_s = FAULTS_FOR_S
+    submitting_s = 20.0
+    allows_duplicates = False
 
     def __init__(self, world: World) -> None:
         self.world = world
         self._chance = world.chance
-        self._causes: dict[str, frozenset[int]] = {}
+        self._planted: dict[str, Planted] = {}
         self._campaigns: list[str] = []
         self._cancelled: set[str] = set()
         self._seen: dict[str, Job] = {}
@@ -84,7 +93,7 @@ class _Schedule:
             await asyncio.sleep(chance.expovariate(1 / 4))
             self._faults.append(asyncio.create_task(self._fault()))
         await asyncio.gather(*self._faults, *clients)
-        jobs = [*self._causes, *self._campaigns]
+        jobs = [*self._planted, *self._campaigns]
         await world.until(lambda: not any(world.job(job).is_open for job in jobs), ENDS_WITHIN_S)
         for reader in readers:
             assert not reader.done(), reader.exception()
@@ -93,14 +102,27 @@ class _Schedule:
             check_records(world, job)
         for job in self._campaigns:
             assert world.job(job).state == "done", world.job(job)
-        for job, cause in self._causes.items():
+        for job in self._planted:
             check_starts(world, job)
             if job not in self._cancelled:
-                check_answer(world, job, cause)
+                self._check_ending(world.job(job))
         replays = sum(sighting.event == "start" for sighting in world.sightings)
         takeovers = sum(max(world.job(job).tenure - 1, 0) for job in jobs)
         ranked = sum(bool(job.set_aside) or job.lane == "front" for job in map(world.job, jobs))
-        return Tally(len(self._faults), replays, takeovers, ranked)
+        matches = sum(world.job(job).is_a_match for job in jobs)
+        return Tally(len(self._faults), replays, takeovers, ranked, matches)
+
+    def _check_ending(self, job: Job) -> None:
+        own = self._planted[job.job]
+        if not (self.allows_duplicates and job.state == "duplicate"):
+            check_answer(self.world, job.job, own.bug.causes[0])
+            return
+        assert self.world.job(job.duplicate_of or "").result, "a duplicate of no result"
+        if job.is_a_match:
+            known = self._planted[job.duplicate_of or ""]
+            assert known.mistake == own.mistake, "a match of another mistake"
+            # One that needs fewer has the same pattern, so its result would join that bug too.
+            assert len(own.bug.causes[0]) <= len(known.bug.causes[0]), "a match that needs more"
 
     def _cores_of_a_machine(self) -> int:
         return 0
@@ -119,15 +141,15 @@ class _Schedule:
 
     async def _submit(self, number: int) -> None:
         chance = self._chance
-        await asyncio.sleep(chance.uniform(0, 20))
+        await asyncio.sleep(chance.uniform(0, self.submitting_s))
         planted, look = self._plant()
         trace = standin_trace(planted, look, f"run{number}", target=self._target())
         job = None
         while job is None:
             with suppress(StoreError, TimeoutError):
-                job = await self.world.submit(trace, f"key{number}")
+                job = await self.world.submit(trace, f"key{number}", self.allows_duplicates)
             await asyncio.sleep(0.2)
-        self._causes[job] = planted.bug.causes[0]
+        self._planted[job] = planted
         if chance.random() < 0.1:
             await asyncio.sleep(chance.uniform(0, 30))
             self._cancelled.add(job)
@@ -146,9 +168,9 @@ class _Schedule:
     async def _read(self) -> None:
         while True:
             await asyncio.sleep(self._chance.uniform(0, 1))
-            if self._causes:
+            if self._planted:
                 with suppress(StoreError, TimeoutError):
-                    await self._read_one(self._chance.choice(list(self._causes)))
+                    await self._read_one(self._chance.choice(list(self._planted)))
 
     async def _read_one(self, job_id: str) -> None:
         floor = self._seen.get(job_id)
@@ -189,6 +211,22 @@ class _FloodedSchedule(_Schedule):
     def _plant(self) -> tuple[Planted, str]:
         (kind,) = self._chance.choices([Kind(), Kind((), 2), Kind(("takeover",), 1)], [6, 1, 1])
         return planted_as(kind, self._chance, 12, replay_s=0.5, load_s=0.3), "a"
+
+
+class _MatchingSchedule(_Schedule):
+    jobs = (10, 14)
+    machines = (16, 30)
+    faults_for_s = submitting_s = 3 * FAULTS_FOR_S
+    allows_duplicates = True
+
+    def _plant(self) -> tuple[Planted, str]:
+        kinds = [Kind(), Kind(inputs=4), Kind(inputs=2), Kind(("report-lost",))]
+        (kind,) = self._chance.choices(kinds, [4, 1, 1, 2])
+        planted = planted_as(kind, self._chance)
+        assert planted.first_guess is not None
+        # Few of these guesses are alike, so most failures can only be sorted by replays.
+        news = self._chance.choice(["host-move", "port-up", "port-down", "switch-up", ""])
+        return replace(planted, first_guess=replace(planted.first_guess, news=news)), "a"
 
 
 class _LeasedSchedule(_Schedule):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.farm.simulation.schedule import run_flooded_schedule, run_schedule
+from tests.farm.simulation.schedule import run_flooded_schedule, run_matching_schedule, run_schedule
 from winnow.farm.dispatch import dispatcher
 from winnow.farm.intake.desk import Frontend
 from winnow.farm.model.jobs import Job
@@ -16,6 +16,11 @@ def test_the_promises_hold_through_a_crash_schedule(seed: int) -> None:
 
 def test_the_promises_hold_while_jobs_are_probed_and_set_aside() -> None:
     assert sum(run_flooded_schedule(seed).ranked for seed in range(4)) > 4
+
+
+def test_the_promises_hold_while_searches_run_ahead_and_end_as_matches() -> None:
+    tallies = [run_matching_schedule(seed) for seed in range(3)]
+    assert sum(each.matches for each in tallies) > 3 and any(each.takeovers for each in tallies)
 
 
 def test_a_schedule_is_the_same_each_time() -> None:

@@ -152,8 +152,12 @@ class World:
         result: Result = answer.result()
         return result
 
-    async def submit(self, trace: bytes, key: str) -> str:
-        receipt = await self.ask(lambda each: each.frontend.submit(trace, key, True, "test"))
+    async def submit(self, trace: bytes, key: str, may_be_duplicate: bool = False) -> str:
+        receipt = await self.ask(
+            lambda it: it.frontend.submit(
+                trace, key, True, "test", may_be_duplicate=may_be_duplicate
+            )
+        )
         assert receipt.job is not None
         return receipt.job
 
