@@ -123,6 +123,25 @@ def test_a_night_does_not_pass_while_a_lost_run_has_not_been_made_again(
     world.run(story())
 
 
+@pytest.mark.parametrize("role", ["coordinators", "workers"])
+def test_a_night_goes_on_making_up_though_no_worker_has_been_heard_for_a_while(
+    world: World, runs: Runs, role: str
+) -> None:
+    async def story() -> None:
+        night = await _fuzzing_for(177, world, workers=3)
+        world.workers.pop(0).machine.is_dead = True
+        await asyncio.sleep(8)
+        for node in getattr(world, role):
+            node.machine.is_paused = True
+        await asyncio.sleep(45)
+        for node in getattr(world, role):
+            node.machine.resume()
+        assert (await _verdict_on(world, night)).name == "passed"
+        assert runs.ended.keys() == runs.begun.keys()
+
+    world.run(story())
+
+
 def test_a_lost_run_is_made_again_though_its_coordinator_dies_next(
     world: World, runs: Runs
 ) -> None:

@@ -9,8 +9,9 @@ from winnow.farm.model.jobs import Job, Night
 
 # After the night's end, a shift that is under way gets this long to hand in what it has.
 LAST_CALL_S = 15.0
-# So much more, while there are workers and they have yet to make a lost run or check again, or to
-# sort a failure that may be of a muted bug.
+# So much more, while a lost run or check has yet to be made again, or a failure that may be of a
+# muted bug to be sorted. That holds even with no worker in sight, since a coordinator that has just
+# started or woken knows of none.
 MAKE_UP_S = 120.0
 
 

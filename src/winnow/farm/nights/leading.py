@@ -528,7 +528,6 @@ class Nights:
             ended = replace(job, state="done", ended_unix_s=now_unix_s)
             verdict = (await self._with_verdict(ended, book)).verdict
             has_failed = bool(verdict and verdict.alarms and not self._may_be_sorting_muted(job))
-        owes_work &= book.workers > 0
         return now_unix_s > last_moment_of(night, owes_work=owes_work, has_failed=has_failed)
 
     async def _tend_ended(self, job: Job, now_unix_s: float) -> None:
