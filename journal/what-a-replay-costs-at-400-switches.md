@@ -33,7 +33,10 @@ With two to a core, on a busier machine, eight replays then took 16.6 to 17.4 s,
 | With many threads, the search for stops that one signal has hidden waits for up to 0.2 ms, and longer if all are then asleep | That search went from 11% to 6%. `bench.false_skips 3 300` gave no false skip in 180,000 waits on one to three cores |
 | The clock of `grace` asks who has waited for a core in a twentieth of the real time at most | That had been a fifth of Winnow's Python. It was not timed alone |
 
-Since then only the start is slowed, because [a timeout under an input's load got no result](a-check-of-fixes-labs-and-mappings.md).
+Since then only the start is slowed, because [a timeout under an input's load got no result](a-check-of-fixes-labs-and-mappings.md). No sample has such a bug, so the checks of hit rates below could not show it.
+In that form, eight replays with two to a core took 15.2 to 19.9 s, and three had no verdict. With a core each, 31 of 32 hit, and one was inconclusive because its master had changed unprovoked, for a reason that is not known.
+A timeout *during* the start whose harm shows only after an input can still be lost. To slow only a start that outlasts the recording's would keep it (`bench/alternatives/own_cpu/slow_only_a_late_start.patch`, against `20f6ca74f`).
+But on a core that other programs disturbed, that form let one start in six collapse for 30 s. The two were not compared in turns.
 
 [Slowing the clocks had lost before](overlapping-bursts.md). It was tried on whole traces and on a fast machine, where nothing collapses, and it left Winnow's own clock at full speed, which shortens every wait of a scenario.
 

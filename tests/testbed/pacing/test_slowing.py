@@ -3,15 +3,20 @@
 import sys
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace as Fake
 from typing import Any
 
 import pytest
 
+from tests.minimize.toy import failure, make_target
 from tests.testbed.clock.bench import Bench
+from winnow.replay.attempt import Subsequence
+from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
 from winnow.testbed.pacing.overload import SLOW_SPEED, OverloadRelief
 from winnow.testbed.system.poller import Poller
+from winnow.trace.file import read_trace
 
 
 @pytest.fixture
@@ -43,6 +48,23 @@ def test_the_work_that_an_input_brings_keeps_its_pace_so_that_a_timeout_fires(la
     assert speed_after(large, 0.5) == SLOW_SPEED
     large.poller.is_starting_up = False
     assert speed_after(large, 0.5) == 1
+
+
+def test_a_timeout_under_load_comes_back_in_a_searchs_replay(tmp_path: Path) -> None:
+    code = """
+        import time
+
+        def react(switch):
+            began_s, until_s = time.monotonic(), time.thread_time() + 0.6
+            while switch == 7 and time.thread_time() < until_s:
+                if time.monotonic() - began_s > 0.5:
+                    sys.exit("the audit has outlasted its lease")
+    """
+    target = make_target(tmp_path / "toy", code) / "target.toml"
+    target.write_text(target.read_text().replace("grace = 0.5", "grace = 5"))
+    replayer = Replayer(read_trace(failure(tmp_path, target, 4, "ring:80")))
+    attempt = replayer.attempt(Subsequence(replayer.planner.numbers))
+    assert attempt.violation or attempt.doubted_violation
 
 
 def test_a_controller_that_only_spins_is_not_slowed(large: Any) -> None:
