@@ -53,17 +53,20 @@ Gannet is meant to be the blind test of this, but its table of bugs was read whi
 
 `python -m bench.nightly`, each once, on a loaded machine whose five cores also ran the stores and coordinators. Results are labelled by builds with one bug on.
 
-| | Aim | Kestrel, 7 minutes, seed 74101 |
-|---|---|---|
-| Failures; results; matches | | 152; 5; 2 |
-| Bugs listed, of those that were hit | all | **4 of at least 9** |
-| Entries; mixed | 1.25 a bug; none | 4; 0 |
-| Unsorted | under 5% | **75%** |
-| Worker-seconds of a match; of a result | | 3 and 6; 29 to 166 |
-| Results that verify, are of their recordings' bugs, and pass on the correct build | all | 5 of 5 |
+| | Aim | Kestrel, 7 minutes, seed 74101 | Heron, 12 minutes, seed 74201 |
+|---|---|---|---|
+| Failures; results; matches | | 152; 5; 2 | 317; 15; 11 |
+| Bugs listed | all that were hit | **4 of at least 9** | 7, of 8 planted |
+| Entries; mixed | 1.25 a bug; none | 4; 0 | **9**; 0 |
+| Unsorted | under 5% | **75%** | **63%** |
+| From a bug's first failure to its result | 180 s | 123 to **405 s** | 147 to **418 s** |
+| Median worker-seconds of a match; of a result | | 5; 37 | 5; 51 |
+| Results that verify, are of their recordings' bugs, and pass on the correct build | all | 5 of 5 | not finished in time |
 
-**On so small a farm, matches change nothing.** The night had 2,100 worker-seconds, and the first result of each bug takes 30 to 170 or more. Four first searches were still open at its end, after 130 replays each, though three of them were down to two or three inputs.
+**On so small a farm, matches change little.** The night had 2,100 worker-seconds, and the first result of each bug takes 30 to 170 or more. Four first searches were still open at its end, after 130 replays each, though three of them were down to two or three inputs.
 That night was made before failures that two bugs explain were matched.
+
+Heron's crash has no stack, and got two entries. That left 89 of its failures unsorted, which is 28% of the night. Further searches of it sorted nothing, so such crashes now get no job for a match. Another 52 waited for a second witness of `retired-group`.
 
 ## On 600 workers
 
