@@ -71,3 +71,43 @@ Heron's crash has no stack, and got two entries. That left 89 of its failures un
 ## On 600 workers
 
 **The question.** Five cores cannot pay for the first result of each bug, so they cannot show what matches gain. With the first results in hand, is under 5% left unsorted, and how many entries do the further searches found? And does a night that loses a zone now end on time, with every trace that a living worker had?
+
+`bench.nightly kestrel400 --minutes 6 --seed 74501` at `c33f8ec9`, once, on an empty farm. After 168 s a zone was destroyed: two stores, two coordinators and 200 workers. The earlier night is [the one that lost a zone](where-the-time-goes-after-overlapping.md#a-night-that-loses-a-zone), with another seed.
+
+| | Aim | Before | Now |
+|---|---|---|---|
+| The night ends | at 360 s | 432 s | 361 s |
+| Failing traces that the farm lacked | none | 19 | 0 |
+| Nine in ten workers are busy after | 10 s | not read | 1.5 s |
+| The asked network's share of the fuzzing | half | not read | 68% |
+| Runs; failures | | 7,616; 4,716 | **5,424; 3,711** |
+| Planted bugs listed | 10 | not labelled | 10 |
+| From the first failure in a bug's entry to its result | 180 s | | 11 to 35 s |
+| Unsorted at the verdict | under 5% | 24% | **5.9%** |
+| Entries | 12 | 25 | **24** |
+| Entries that mix two bugs | none | not labelled | **2** |
+| Results; matches; their median worker-seconds | | | 122; 204; 204 and 15 |
+
+The 70% of the fuzzing time that judged runs cover was 85% before. All ten bugs came in the first 20 s, so the night says little of a rare bug in a flood. Whether any trace died with the zone was not read.
+
+**The audit.** All 122 results verify. Of 119 that were labelled in time, 116 fail on a build with one planted bug. None of the 111 that were tried fails on the correct build. The recordings of 82 of 107 failed on their results' one-bug builds within two replays. The other 25 are neither confirmed nor known to be of another bug.
+Of 40 matches drawn at random, 35 recordings failed on the build with their entry's bug, and so did 29 of 40 unexamined duplicates. All 11 that did not are crashes with their entry's stack. Other builds were not tried for these.
+
+**Sorting is now nearly cheap enough, and the entries are as many as before.** Of 215 failures that two entries explained, 88 were matched, and most of the rest were given up.
+
+| Spare entries | How many | Why |
+|---|---|---|
+| a frame that the controller does not pass on | 5 | `lost-update` and `tenth-move` do this harm too, once a host sends. It is another violation, so no rule applies |
+| `lost-update` with further faults | 3 | the first was in doubt, and so could join nothing. After that, two entries were kin of the others |
+| `stuck-handover` | 3 | two are dead links beside the loop's trigger |
+| `takeover-gap` | 2 | after flaps, or with a restart |
+| with no label | 1 | a second search |
+
+**One of the mixed entries was this design's fault.** A result of `stale-retirement` had joined the usual entry by what the controller logged. The join was remembered by its pattern alone, and so took along a `tenth-move` and a `stuck-handover` with that pattern. It is now remembered with the logged steps, and a result in doubt may join.
+The same results, listed again by those rules, make 22 entries. That is no fresh figure, and two still mix: those two results share a pattern, and so do `takeover-gap` and a `lost-update` during a takeover.
+
+## What stands in the way
+
+- **Patterns.** Ten bugs had 28 of them before any join. The next experiment to try is whether a part of a result already breaks *another* invariant, in a known way. That would explain about half of the spare entries, but a replay's answer has a diagnosis only for the recorded violation.
+- **The first result of each bug** is all that a small farm can pay for.
+- **Crashes with no stack** need their inputs in words in a replay's answer.

@@ -93,6 +93,14 @@ def test_a_plain_result_that_has_joined_an_entry_finds_it_again_in_the_next_buil
     assert entry_for(known, result("c", HELPED, 5, build=TOMORROW)) is None
 
 
+def test_a_join_takes_along_no_result_of_that_pattern_for_which_other_steps_were_logged() -> None:
+    known = knowing(result("a", HELPED, 5), result("b", RACE, pattern=pattern_of(HELPED)))
+    other = result("c", replace(RACE, said=()), 9)
+    assert other.pattern == pattern_of(RACE) and entry_for(known, other) is None
+    known.take_job(other)
+    assert entry_for(known, result("d", RACE)) == pattern_of(HELPED)
+
+
 def test_where_one_walk_has_led_says_nothing_of_the_next_result_with_that_pattern() -> None:
     known = knowing(result("a", HELPED, 5, pattern=pattern_of(RACE)))
     assert entry_for(known, result("b", HELPED, 5, build=TOMORROW)) is None

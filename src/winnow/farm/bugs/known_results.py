@@ -32,7 +32,7 @@ class KnownResults:
         # The first result of each pattern, for each trigger.
         self._results: dict[_Violation, dict[Trigger, list[KnownResult]]] = defaultdict(dict)
         self._looks: dict[_Violation, set[tuple[str, Trigger]]] = defaultdict(set)  # signatures
-        self._joined: dict[tuple[str, str], str] = {}  # by project and pattern
+        self._joined: dict[tuple[object, ...], str] = {}  # the listed patterns, by `_kind_of`
 
     def take_job(self, job: Job) -> None:
         violation, trigger = _violation_of(job), tuple(sorted(job.needed_kinds))
@@ -54,8 +54,9 @@ class KnownResults:
             alike.append(result)
         # A bug's plainest trigger comes in every build, and must find the entry that it has joined.
         founders = [it for it in self._of_violation(job) if it.own_pattern == job.pattern]
-        if founders and all(len(trigger) <= len(each.trigger) for each in founders):
-            self._joined.setdefault((job.project, result.own_pattern), job.pattern)
+        has_joined = founders and result.own_pattern != job.pattern
+        if has_joined and all(len(trigger) <= len(each.trigger) for each in founders):
+            self._joined.setdefault(_kind_of(job, found), job.pattern)
 
     def by_trigger(self, job: Job) -> dict[Trigger, list[KnownResult]]:
         """The results of this job's build and violation."""
@@ -83,10 +84,10 @@ class KnownResults:
         `parts` are the patterns with which parts of that result have failed. A result joins only
         one of its own build, and none that is muted, since a wrong guess would then hide a bug.
         """
+        if joined := self._joined.get(_kind_of(job, found)):
+            return joined
         if self.is_listed(job, pattern_of(found)):
             return None
-        if joined := self._joined.get((job.project, pattern_of(found))):
-            return joined
         kin = [
             each
             for each in self._of_violation(job)
@@ -108,6 +109,11 @@ class KnownResults:
 
     def _of_violation(self, job: Job) -> list[KnownResult]:
         return [each for alike in self.by_trigger(job).values() for each in alike]
+
+
+def _kind_of(job: Job, found: Diagnosis) -> tuple[object, ...]:
+    """A pattern leaves out what the controller logged, which may be all that a join rested on."""
+    return job.project, pattern_of(found), found.harm, found.said
 
 
 def _violation_of(job: Job) -> _Violation:

@@ -196,7 +196,7 @@ class SortingRun(MinimizeRun):
         if found is None or road is None or self._published is None:
             return progress
         pattern = walk and walk.pattern
-        if not pattern and progress.state == "done" and not progress.doubt:
+        if not pattern and progress.state == "done":
             parts = self._parts.shown_within(self._published[0].subsequence)
             pattern = self._known.entry_for(self.job, found, road, parts)
         pattern = pattern or pattern_of_result(found, road)
