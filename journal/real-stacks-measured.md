@@ -68,17 +68,17 @@ Its diagnosis blames the wrong input, so the fault that forces its very mishap d
 
 ## Fresh seeds
 
-These are of `5c22bc4f`, on seeds 5001 and up, which nobody had looked at. Each search had four cores of a quiet machine of 32, and 300 s. An audit is ten replays with only the recorded bug on and **idle time skipped**, and two on the correct build.
+These are of `5c22bc4f`, on seeds 5001 and 6001 and up, which nobody had looked at. Each search had four cores of a quiet machine of 32, and 300 s. An audit is ten replays with only the recorded bug on and **idle time skipped**, and two on the correct build.
 A good result is certified, has a dozen events at most, comes back nine times, and passes the correct build. The figures of `7b136cb1` on such a machine were lost, so **this is no comparison**.
 
-| | Good | By bug | Repeats | States a doubt | Median seconds to the first result |
+| | Good | By bug | Good ones that repeat | States a doubt | Median seconds to the first result |
 |---|---|---|---|---|---|
-| Gannet | 21 of 24 | `orphan-node` 6/6, `unsent-delete` 6/6, `vanished-predecessor` 5/5, `watch-gap` 4/6, `reborn-node` 0/1 | 1 | 0 | **159** |
-| Osprey | 13 of 14 | `inherited-key` 8/8, `late-watch` 3/4, `early-repair` 2/2 | 0 | 5 | 81 |
+| Gannet | 23 of 26 | `orphan-node` 6/6, `unsent-delete` 6/6, `vanished-predecessor` 6/6, `watch-gap` 4/6, `listed-then-gone` 1/1, `reborn-node` 0/1 | 1 | 0 | **159** |
+| Osprey | 14 of 17 | `inherited-key` 8/8, `late-watch` 3/4, `early-repair` 2/2, `stale-reply` **1/3** | 0 | 5 | 83 |
 | Plover | 10 of 11 | `cleared-backlog` 5/5, `forgotten-script` 4/4, `deaf-subscriber` 1/2 | 0 | 0 | 56 |
 
-**The aim is not met.** That is 44 of 49, but the draw was not equal, since the fuzzer found too few of the hard bugs. With each of these eleven bugs weighted alike, it is 81%.
-No search had `zombie-write` or `endless-lock`, which the fuzzer never found. None of the 45 certified results is of another bug, or fails the correct build. So the five doubts were all false.
+**The aim is not met.** That is 47 of 54, but the draw was not equal, since the fuzzer found too few of the hard bugs. With each of these 13 bugs weighted alike, it is 79%.
+No search had `zombie-write` or `endless-lock`, which the fuzzer never found. None of the 49 certified results is of another bug, or fails the correct build. So the five doubts were all false. Two searches of Gannet had `watch-gap` off, as `gannet-crash` does.
 Gannet's first result should come by 130 s. Its batch takes about 85 s, and five or more replays go before that, two of them alone.
 
 The traces of the misses were not kept, so their causes are read from their lines alone.
@@ -89,6 +89,8 @@ The traces of the misses were not kept, so their causes are read from their line
 | Gannet 5019, `watch-gap` | Eight strong faults ended in another violation. Nothing hit |
 | Gannet-rare 5002, `reborn-node` | No rule forces its accident. Three deaf forms were refused, and no cut hit |
 | Osprey 5006, `late-watch` | No strong fault hit. A cut of 45 inputs did, and failed its batch |
+| Osprey-rare 6001, `stale-reply` | Ten strong faults ended in another violation. Nothing hit |
+| Osprey-rare 6005, `stale-reply` | Two inputs hit about every other time. The result repeats, and came back 3 times in 5 |
 | Plover 5010, `deaf-subscriber` | No strong fault hit alone. The result has 15 events, and repeats |
 
 ## Tern's first try
@@ -104,9 +106,17 @@ The traces of the misses were not kept, so their causes are read from their line
 
 **That is 1 good result of 6.** No strong fault hit in any of them. So the figures above are what the rules give for accidents that they were written for, and a race inside a controller is left to cuts, which are too slow for 300 s.
 
+On other seeds, with four quiet cores each, `5c22bc4f` gave 1 good result of 3: `lost-wakeup` in 11 events, which repeat. `quiet-heir` and `closed-channel` had hits, and no certificate.
+
+## Faucet
+
+Two searches of three replicas (seeds 7001 and 7002, four cores of a busy machine) both ended **with no certificate, though a strong fault had hit at the first try, and never missed.**
+A replay in real time takes 148 s. Two start at once, and the next two only when those are thought to sleep, which is three times a skipping replay's length later, or about 50 s. So the fifth ends after the limit.
+Those replays use 20 s of CPU in all, so they could start much closer together (`minimize/local/sleepers.py`). That was not tried. OVSDB and FRR were not searched.
+
 ## What stands in the way now
 
 - A search whose strong faults all miss makes only 15 to 45 replays. Its guesses play six rounds each, which took 20 to 40 s on Osprey, where a start takes 3. Rounds should be limited by their seconds.
 - A stale key of another family is refused, though it is mostly the same bug. Nothing in the calls tells that from a second cache with a bug of its own.
 - The lone replays could run while a batch sleeps, which would save Gannet about 20 s. No start-up is shared between trials, and Winnow's share of the CPU is [as it was](steered-runs.md#winnows-share-of-the-cpu).
-- A recording with both a doubled and a left key still needs a replay with both. None of the 17 searches of a switch with no master on Gannet failed for that.
+- A recording with both a doubled and a left key still needs a replay with both. None of the 18 searches of a switch with no master on Gannet failed for that.
