@@ -68,6 +68,9 @@ That night was made before failures that two bugs explain were matched.
 
 Heron's crash has no stack, and got two entries. That left 89 of its failures unsorted, which is 28% of the night. Further searches of it sorted nothing, so such crashes now get no job for a match. Another 52 waited for a second witness of `retired-group`.
 
+**Gannet** had `winnow night` for seven minutes (seed 74301) on the default farm of five cores, which has two workers. It ended on time with 16 failures and **no result**. We then cancelled the 13 that waited, and added three workers for the certificates of the other three.
+All three results verify, fail on the same one-bug build as their recordings, and pass twice on the correct build. Two are `watch-gap`, with an entry each, and one is `unsent-delete`. Osprey had no night.
+
 ## On 600 workers
 
 **The question.** Five cores cannot pay for the first result of each bug, so they cannot show what matches gain. With the first results in hand, is under 5% left unsorted, and how many entries do the further searches found? And does a night that loses a zone now end on time, with every trace that a living worker had?
