@@ -55,3 +55,5 @@ One certified result of Osprey's `inherited-key`, with a `grace` of 60 s and no 
 So the three minutes are missed. The 57 delays and the two endings of 600 s are half of the CPU, and most of a delay is its start. A narrow race takes 236 more delays, and an original or a result that repeats costs more too. None of those was timed.
 
 `bench.false_fixes`, two checks at a time with two jobs each, found the bug in all 20 false fixes. It called 18 of 19 true fixes fixed, in 50 to 529 s. The other was `tenth-move`, which was called fixed in 4 of 4 checks once it was mended as above. Those controllers have a `grace` of 2 s, and so have no glances.
+
+**The Action** was run once on those cores, on six commits of that Osprey, of which the fourth switches `late-watch` on. It named the right commit after 12 minutes 30 s, so its ten minutes are missed too. It fuzzed for 134 s, minimized for 180 s and bisected for 416 s, most of which cleared the parent.
