@@ -42,24 +42,28 @@ Of 30 ways to save one lab, 20 gave the same target, and one with old Macs' line
 
 A shipped case showed a false alarm on the way: `prepare` made a router's VXLAN device, a reboot took it away, and correct FRR was blamed. `prepare` now runs at each boot.
 
+Two more faults were Winnow's. `vtysh` wrote its history into the home folder, which Winnow took for a file that is shared with the machine. A failure then lost its verdict, and its whole run was played again in real time. A node's own files no longer count. And an independent check found a false pass: a host whose routes did not cover its addressee was taken to use its router. Only one with no gateway at all now is.
+
+Lossy links were not built. They need a new kind of input, whose losses a replay must repeat. Nor were hosts on a target's own data plane, as OVN's ACLs need.
+
 ## What fuzzing found
 
 Runs of a minute each, on one core, on `leaf-spine:4` and `ring:4`, or on a lab. That is far from the hour for each fabric that we wanted.
 
 | Fabric | Minutes | Failures |
 |---|---|---|
-| FRR 8.4, OSPF | 13 | 1: zebra's "assertion (dest) failed" |
-| IS-IS | 13 | 1: the same abort. 1 run had no verdict |
-| Unnumbered BGP | 13 | 1: a session that never comes back |
-| EVPN | 12 | none |
-| OSPFv3 | under 1 | 1: a loop |
-| BIRD 2.0.12, OSPF | 7 | 3, each with "Cannot find next hop for LSA". 1 run had no verdict |
-| Three public labs on FRR 8.4 | 12 | none |
-| One on FRR 10.3, with OSPF | 2 | 1: a router lacks a route that its neighbour has through it |
+| FRR 8.4, OSPF | 17 | 3: zebra's "assertion (dest) failed" |
+| IS-IS | 21 | 1: the same abort. 1 run had no verdict |
+| Unnumbered BGP | 21 | 1: a session that never comes back |
+| EVPN | 20 | none |
+| OSPFv3 | under 1 | 2: a loop, and a missing route that we did not explain |
+| BIRD 2.0.12, OSPF | 13 | 7. In 6, "Cannot find next hop for LSA". We did not explain the rest. 1 run had no verdict |
+| Three public labs on FRR 8.4 | 13 | none |
+| One on FRR 10.3, with OSPF | 3 | 2: a router lacks routes after its ospfd has restarted |
 
 Both runs with no verdict had a probe come out late, just after a link had come up. We take it that the kernel had queued it behind an ARP request that went into the dead link, which Winnow never saw. Such a router is now excused, as one with a request that was seen always was. We did not reproduce that by itself.
 
-In the unnumbered case, `vtysh` showed that zebra knew the neighbour's address, while bgpd had "(unspec)" and stayed idle. BIRD's adjacencies came back before it had renewed its own LSA, and it computed no routes again. For the two OSPF failures of FRR we only saw that the daemons' own routes stayed wrong with all adjacencies up. None was tried without Winnow, or looked up in its project's tracker.
+In the unnumbered case, `vtysh` showed that zebra knew the neighbour's address, while bgpd had "(unspec)" and stayed idle. BIRD's adjacencies came back before it had renewed its own LSA, and it computed no routes again. In FRR 10.3, `vtysh` showed that zebra had lost a connected route, when ospfd was killed just as that link came up. For OSPFv3's loop we only saw that the daemons' own routes stayed wrong with all adjacencies up. None was tried without Winnow, or looked up in its project's tracker.
 
 Searches had one core, which they shared:
 
@@ -67,11 +71,13 @@ Searches had one core, which they shared:
 |---|---|---|---|
 | FRR's report 22623, of graceful restart, from a scenario | 3, and no fewer | 2.5 minutes | 5 of 5 |
 | zebra restarted alone, which was known | 151 to 2 | 4.6 minutes | 5 of 5 |
+| OSPFv3's loop | 363 to 4 | 13 minutes | 4 of 5 |
 | BIRD's next hop | 232 to 10 | 19 minutes | 5 of 5, when its time ran out |
 | The unnumbered session | The fuzzer's trace never came back in 24 replays. A scenario with its last inputs went from 115 to 7 | 20 minutes | No: 3 of 6 |
 | zebra's abort | 480 to 15 | 15 minutes | No: stopped |
+| FRR 10.3's connected route, from a scenario | 6 to 4 | 15 minutes | No: stopped |
 
-The last three are races inside a daemon, so they need many rounds, and a certificate plays those in real time.
+The last four look like races inside a daemon. They need many rounds or tries, and a certificate plays those in real time, with the whole of `grace`.
 
 ## Size
 
