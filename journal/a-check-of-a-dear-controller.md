@@ -57,3 +57,5 @@ So the three minutes are missed. The 57 delays and the two endings of 600 s are 
 `bench.false_fixes`, two checks at a time with two jobs each, found the bug in all 20 false fixes. It called 18 of 19 true fixes fixed, in 50 to 529 s. The other was `tenth-move`, which was called fixed in 4 of 4 checks once it was mended as above. Those controllers have a `grace` of 2 s, and so have no glances.
 
 **The Action** was run once on those cores, on six commits of that Osprey, of which the fourth switches `late-watch` on. It named the right commit after 12 minutes 30 s, so its ten minutes are missed too. It fuzzed for 134 s, minimized for 180 s and bisected for 416 s, most of which cleared the parent.
+
+All 39 were checked again at `ef801d2e`, once, with the same results as inputs, on a quiet machine of 32 cores (`--at-once 8 --jobs 4`). All 19 true fixes were called fixed: 17 in 39 to 78 s, `stale-barrier` in 230 s and `early-move` in 248 s. All 20 false fixes were found within 31 s.
