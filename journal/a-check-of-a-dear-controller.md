@@ -24,7 +24,9 @@ So 145 replays cost 2,000 s, and their starts alone nearly all that the aim allo
 
 A watch is cut only once it has taken 0.4 real seconds, and only if `grace` is over 6 s. So a controller that is cheap to run is checked as before.
 
-**What is given up,** on a dear controller alone: a bug that has moved to a narrow window of delays, and has *also* put its harm off by over 3 s. A late harm in another related run has one chance to show, where it had two or more. And if a result repeats, only its last round gets all of the long ending. The verdict says each.
+At first the many delays got only glances. A race that had moved to a narrow window, and had also put its harm off by over 3 s, was then called fixed. That was a wrong answer bought for speed, so each delay is now watched in full too, which makes 72 whole watches in the model where there were 15. The times under "The figures" are from before that, unless they say otherwise.
+
+**What is given up,** on a dear controller alone: a late harm in a related run has one chance to show, where it had two or more. And if a result repeats, only its last round gets all of the long ending. The verdict says each.
 
 ## What failed
 
@@ -49,7 +51,8 @@ One certified result of Osprey's `inherited-key`, with a `grace` of 60 s and no 
 | | Seconds |
 |---|---|
 | A true fix, with shared starts, as the design changed | 262, 258, 199 |
-| **A true fix, as it now is** | **245**, with 844 s of CPU |
+| A true fix, with only glances at the delays | 245, with 844 s of CPU |
+| **A true fix, as it now is,** with each delay watched in full | **343**, with 1,180 s of CPU |
 | The unchanged build is still there | 20, which is one whole watch |
 
 So the three minutes are missed. The 57 delays and the two endings of 600 s are half of the CPU, and most of a delay is its start. A narrow race takes 236 more delays, and an original or a result that repeats costs more too. None of those was timed.

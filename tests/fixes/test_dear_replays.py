@@ -119,11 +119,13 @@ class Dear:
 
 
 @pytest.mark.parametrize("is_hurried", [False, True])
-def test_a_true_fix_takes_few_whole_watches(flap: Trace, is_hurried: bool) -> None:
+def test_a_true_fix_takes_a_whole_watch_of_each_delay_and_few_more(
+    flap: Trace, is_hurried: bool
+) -> None:
     site = Dear(always, never)
     found = site.check(flap, is_hurried)
     assert (found.verdict, "the 57 delays" in found.reason) == ("fixed", True)
-    assert site.watches < 25
+    assert 57 <= site.watches < 57 + 25
 
 
 @pytest.mark.parametrize(
@@ -134,8 +136,9 @@ def test_a_true_fix_takes_few_whole_watches(flap: Trace, is_hurried: bool) -> No
         (always, lambda *_: (30, 99), "still-there"),
         (always, lambda delay_s: (0, 99) if 0.2 < delay_s < 0.23 else None, "still-there"),
         (always, lambda delay_s: (30, 99) if 0.05 < delay_s < 0.2 else None, "still-there"),
+        (always, lambda delay_s: (30, 99) if 0.2 < delay_s < 0.23 else None, "still-there"),
     ],
-    ids=["mends in time", "was late", "is late", "moved", "moved and late"],
+    ids=["mends in time", "was late", "is late", "moved", "moved and late", "narrow and late"],
 )
 def test_the_verdict_is_that_of_whole_watches(
     flap: Trace, old: Harm, new: Harm, verdict: str

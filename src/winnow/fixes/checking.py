@@ -46,7 +46,7 @@ the bug came every time. A change may have hidden the bug only from skipping.
 
 Where `grace` is long and dear, most replays of both builds only *glance* at its first seconds. That
 can clear a build and never blame one: anything amiss in a glance has the trace replayed in full.
-Each trace but the many delays is watched in full at least once, and the result seven times.
+Each trace is watched in full at least once, and the result seven times.
 
 A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
 It judges by the same rules, and takes two rounds for a dependable result.

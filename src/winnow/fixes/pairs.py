@@ -86,8 +86,7 @@ class PairedReplays:
         if is_old:
             has_one = not self.is_measured or any(not it.is_a_glance for it in hits_among(self.old))
         else:
-            has_one = self.kind == "one-of-many-delays"
-            has_one |= bool(self.chances_in([it for it in self.new if not it.is_a_glance]))
+            has_one = bool(self.chances_in([it for it in self.new if not it.is_a_glance]))
         return has_one or not is_first
 
     @property

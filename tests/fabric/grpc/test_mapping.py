@@ -85,7 +85,7 @@ def test_a_pipeline_that_may_forward_otherwise_leaves_no_verdict(
         (acl(1, COLOR_FIELD, b"\1", b"\1", "drop"), 'field "color"'),
     ],
 )
-def test_so_does_an_unmapped_action_or_field_even_in_a_batch_that_fails(
+def test_an_unmapped_action_or_field_costs_the_verdict_even_in_a_batch_that_fails(
     entry: Fields, words: str
 ) -> None:
     client = P4Client(spec=replace(SPEC, actions={"drop": "drop"})).ready()

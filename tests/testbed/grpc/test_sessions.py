@@ -250,7 +250,9 @@ def test_a_build_whose_switches_behave_otherwise_cannot_be_called_a_fix(
         {"cpu_port": 3},
     ],
 )
-def test_nor_can_one_whose_mapping_takes_a_frame_another_way(change: dict[str, object]) -> None:
+def test_a_build_whose_mapping_takes_a_frame_another_way_cannot_be_compared(
+    change: dict[str, object],
+) -> None:
     spec = replace(PETRELS, defaults={"l2": "drop"}, first={"arp": "flood"}, cpu_port=255)
     recorded = replace(toy(), p4runtime=spec)
     assert misfit(recorded, replace(recorded, p4runtime=replace(spec, **change)))
