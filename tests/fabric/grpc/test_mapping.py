@@ -51,13 +51,44 @@ def test_an_entry_of_an_unmapped_table_is_read_back_and_ends_the_verdicts() -> N
 
 
 @pytest.mark.parametrize("is_unrelated", [True, False])
-def test_it_does_not_if_the_table_is_unrelated_or_forwarding_is_not_judged(
+def test_an_unmapped_table_keeps_the_verdicts_if_it_is_unrelated_or_forwarding_is_not_judged(
     is_unrelated: bool,
 ) -> None:
     spec = replace(SPEC, unrelated=("Egress.extra",)) if is_unrelated else SPEC
     client = with_an_extra_table(P4Client(spec=spec, is_judged=is_unrelated), "drop")
     client.arbitrate(0, 1)
-    assert not (client.set_pipeline().is_unfaithful or client.insert(IN_THE_EXTRA).is_unfaithful)
+    entry = l2(1, "NoAction" if is_unrelated else "drop") | {"table_id": EXTRA}
+    effects = client.set_pipeline(), client.insert(entry)
+    assert [(each.is_unfaithful, codes(each)) for each in effects] == [(False, [Code.OK])] * 2
+
+
+def test_a_table_that_drops_frames_cannot_be_called_unrelated() -> None:
+    client = with_an_extra_table(P4Client(spec=replace(SPEC, unrelated=("extra",)))).ready()
+    effects = client.insert(IN_THE_EXTRA)
+    assert effects.is_unfaithful and "is `unrelated`, and yet" in effects.warning
+
+
+@pytest.mark.parametrize(
+    ("tables", "on_miss", "is_doubted"),
+    [(("acl", "l2"), (), False), (("l2", "acl"), (), True), (("l2", "acl"), ("acl",), False)],
+)
+def test_an_acl_that_is_listed_after_a_table_that_it_may_overrule_leaves_no_verdict(
+    tables: tuple[str, ...], on_miss: tuple[str, ...], is_doubted: bool
+) -> None:
+    client = P4Client(spec=replace(SPEC, tables=("ipv4", *tables), on_miss=on_miss)).ready()
+    assert not client.insert(acl(1, 1, b"\1", b"\1", "drop")).is_unfaithful
+    effects = client.insert(l2(2, "forward", 2))
+    assert (effects.is_unfaithful, '"acl" may overrule "l2"' in effects.warning) == (
+        is_doubted,
+    ) * 2
+
+
+def test_a_filter_that_is_listed_last_and_drops_by_default_leaves_no_verdict() -> None:
+    spec = replace(SPEC, tables=(*SPEC.tables, "extra"))
+    client = with_an_extra_table(P4Client(spec=spec), "drop")
+    del (allowed := client.p4info.tables[3].action_refs)[:]
+    allowed.add(id=ACTION_IDS["drop"])
+    assert '"extra" may overrule "l2"' in client.ready().insert(l2(2, "forward", 2)).warning
 
 
 @pytest.mark.parametrize(

@@ -347,6 +347,41 @@ def test_a_rate_limit_that_is_too_slow_to_wait_for_is_not_blamed(tmp_path: Path)
         run(tmp_path, text.replace("[check]", 'ready.log = "^set"\n[check]'), {"do": "settle"})
 
 
+SHAPER = "tc qdisc add dev eth1 root tbf burst %s rate %s limit 1000"
+# Classic BPF that lets every packet pass, and keeps no count.
+IDLE_FILTER = (
+    "tc qdisc add dev eth2 clsact; tc filter add dev eth2 ingress bpf da bytecode '1,6 0 0 0'"
+)
+
+
+def with_tc(folder: Path, script: str, check: str, *lines: object) -> Summary:
+    text = TARGET % (f"set -e; {ROUTE}; {script}; echo set", check)
+    return run(folder, text.replace("[check]", 'ready.log = "^set"\n[check]'), *lines)
+
+
+@pytest.mark.skipif(not shutil.which("tc"), reason="iproute2's tc is not installed")
+def test_a_shaper_that_the_probes_use_up_is_not_blamed(tmp_path: Path) -> None:
+    with pytest.raises(ControllerError, match=r"only because router . limits the rate"):
+        with_tc(tmp_path, SHAPER % (100, "8bit"), REACH, {"do": "settle"})
+
+
+@pytest.mark.skipif(not shutil.which("tc"), reason="iproute2's tc is not installed")
+def test_a_shaper_of_forbidden_traffic_alone_hides_no_leak(tmp_path: Path) -> None:
+    script = """tc qdisc add dev eth1 root handle 1: htb
+tc class add dev eth1 parent 1: classid 1:1 htb rate 1gbit
+tc qdisc add dev eth1 parent 1:1 tbf burst 100 rate 8bit limit 100
+tc filter add dev eth1 protocol ip u32 match ip dport 23 0xffff flowid 1:1"""
+    assert "would hide a leak" in with_tc(tmp_path, script, NO_TELNET, {"do": "settle"}).unjudged
+
+
+@pytest.mark.skipif(not shutil.which("tc"), reason="iproute2's tc is not installed")
+@pytest.mark.parametrize("script", [SHAPER % ("1m", "1gbit"), IDLE_FILTER])
+def test_a_true_fault_counts_beside_what_tc_never_kept_back(tmp_path: Path, script: str) -> None:
+    fault = shell(2, "ip rule add to 10.0.0.2 priority 1 blackhole")
+    violation = with_tc(tmp_path, script, REACH, fault).violation
+    assert violation and violation.after_input == 0
+
+
 ROUTE6 = (
     'ip -6 route add default via fe80::57:ff:fe{{ "%02x" % links[0].neighbour }}:1'
     " dev {{ links[0].interface }}"

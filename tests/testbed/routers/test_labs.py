@@ -13,6 +13,7 @@ from tests.testbed.routers.test_kernels import run, shell
 from tests.testbed.routers.test_real_daemons import run as recorded
 from winnow.farm.worker.trial import try_in_sandbox
 from winnow.fuzz.narrowing import at_a_router
+from winnow.testbed.errors import ControllerError
 from winnow.fuzz.terrain import Spot
 from winnow.onboarding import frr
 from winnow.onboarding.lab import LabImport
@@ -113,11 +114,31 @@ def test_a_lab_whose_hosts_have_ipv6_is_judged_by_that_too(
     assert not witness or ("(udp6:9) from a to b" in witness.text and witness.kind == kind)
 
 
+ELSEWHERE = "ip route add 172.16.0.0/12 via 192.168.1.1"
+
+
+@pytest.mark.parametrize("routes", [ELSEWHERE, "ip route add default via 192.168.1.9"])
+def test_routers_are_not_blamed_for_a_route_that_their_hosts_script_may_set(
+    tmp_path: Path, routes: str
+) -> None:
+    text = STATIC.replace("ip route replace default via 192.168.1.1", f"{routes}, sh /routes.sh")
+    imported(tmp_path, text, SETUPS)
+    with pytest.raises(ControllerError, match=r"a has other routes .* from `sh /routes.sh`"):
+        run_lab(tmp_path, SETTLE)
+
+
 @pytest.mark.parametrize(
     ("routes", "kind"),
     [
         ("ip route add 100.64.0.0/16 via 192.168.1.1", None),
         ("ip route add 172.16.0.0/12 via 192.168.1.1", "no-host-route"),
+        (f"{ELSEWHERE}, route add default gw 192.168.1.1", None),
+        (f"{ELSEWHERE}, route add -net 100.64.0.0 netmask 255.255.0.0 gw 192.168.1.1", None),
+        (
+            f"{ELSEWHERE}, sh -c 'sleep 1; route add -net 10.0.0.0/8 gw 192.168.1.1'",
+            "no-host-route",
+        ),
+        ("ip route add default via 192.168.1.1, sh /routes.sh", None),
         ("ip r a 172.16.0.0/12 via 192.168.1.1, ip r a 100.64.2.0/24 dev eth1", "not-forwarded"),
     ],
 )

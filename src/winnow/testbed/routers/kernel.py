@@ -16,14 +16,13 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cached_property
 from ipaddress import IPv4Interface, ip_address
-from math import prod
+from math import inf, prod
 
 from winnow.fabric.routing import KernelRoute
 from winnow.protocols.packets import Packet
-from winnow.testbed.routers import kernel_tables
+from winnow.testbed.routers import kernel_tables, rate_limits
 from winnow.testbed.routers.kernel_tables import Interface, TableRoute
 from winnow.testbed.routers.plan import MANAGEMENT, RouterPlan, mac_of
-from winnow.testbed.routers.rate_limits import longest_period_s
 from winnow.testbed.routers.tap import Tap
 from winnow.testbed.system import netlink
 from winnow.testbed.system.namespaces import Namespaces
@@ -167,7 +166,7 @@ class RouterKernel:
 
     def forget_tables(self) -> None:
         """Call it after a change. The tables are read again once they are needed."""
-        for name in ("addresses", "_addresses", "_interfaces", "_routes"):
+        for name in ("addresses", "_addresses", "_interfaces", "_routes", "_has_a_policer"):
             vars(self).pop(name, None)
         self._spreads: dict[bytes, tuple[int, int]] = {}
 
@@ -247,8 +246,19 @@ class RouterKernel:
         return any(each.has_timers for each in self._interfaces.values())
 
     def rate_limits_period_s(self) -> float:
-        has_tunnels = not {it.kind for it in self._interfaces.values()} <= _NO_TUNNELS
-        return longest_period_s(self.inside, has_tunnels)
+        interfaces = self._interfaces.values()
+        if any(each.has_a_program for each in interfaces) or self._has_a_policer:
+            return inf
+        has_tunnels = not {each.kind for each in interfaces} <= _NO_TUNNELS
+        return rate_limits.longest_period_s(self.inside, has_tunnels)
+
+    @cached_property
+    def _has_a_policer(self) -> bool:
+        return rate_limits.has_a_policer(self._near)
+
+    def has_kept_packets_back(self) -> bool:
+        has_a_queue = any(each.has_a_queue for each in self._interfaces.values())
+        return has_a_queue and rate_limits.has_kept_packets_back(self._near)
 
     def may_forward(self, address: bytes) -> bool:
         """Whether a bridge, or a route of any table, may have taken a packet that is lost."""

@@ -21,6 +21,7 @@ _NEW_NEIGHBOUR, _DELETE_NEIGHBOUR, _GET_NEIGHBOUR = 28, 29, 30
 _MESSAGE_HEADER_BYTES, _KIND_OF_ATTRIBUTE = 16, 0x3FFF
 _LINK = struct.Struct("=4xiI4x")  # its index and its flags
 _MAC, _MASTER, _LINK_INFO, _KIND, _UP = 1, 10, 18, 1, 0x1
+_QUEUE, _XDP, _XDP_MODE = 6, 43, 2
 _KINDS_DATA, _WITH_TIMERS = 2, {"bridge": (5, 1), "bond": (1, 4)}  # `stp_state 1`, `mode 802.3ad`
 _ADDRESS, _PEER_ADDRESS, _LOCAL_ADDRESS = struct.Struct("=4xi"), 1, 2
 _ROUTE = struct.Struct("=BBxxBxxBI")  # the family, the prefix's length, the table, the kind, flags
@@ -33,8 +34,8 @@ _IS_FIXED, _IS_NOT_COLLECTED, _EXCLUSIVE = 0x80 | 0x40, 0x10, 0x200
 _INCOMPLETE = 0x01
 _TABLES_COUNTS, _OVERFLOWS = 7, struct.Struct("=80xQ")
 _ADDRESS_BYTES = {socket.AF_INET: 4, socket.AF_INET6: 16}
-# Of links, neighbours, the addresses, routes and rules of IPv4 and IPv6, settings and next hops.
-_NEWS = 0x1 | 0x4 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400 | 1 << 23 | 1 << 31
+# Of links, neighbours, tc, addresses, routes and rules of IPv4 and IPv6, settings and next hops.
+_NEWS = 0x1 | 0x4 | 0x8 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400 | 1 << 23 | 1 << 31
 
 
 class Interface(NamedTuple):
@@ -43,6 +44,8 @@ class Interface(NamedTuple):
     kind: str  # such as "bridge"
     master: int
     has_timers: bool  # it runs STP or LACP
+    has_a_queue: bool  # of tc, which may shape its traffic
+    has_a_program: bool  # of XDP
 
 
 class NextHop(NamedTuple):
@@ -116,7 +119,11 @@ def interfaces(kernel: socket.socket) -> dict[int, Interface]:
         setting, timed_value = _WITH_TIMERS.get(kind, (0, -1))
         has_timers = _number(attributes_in(info.get(_KINDS_DATA, b"")), setting) == timed_value
         mac, master = details.get(_MAC, b""), _number(details, _MASTER)
-        found[index] = Interface(bool(flags & _UP), mac, kind, master, has_timers)
+        has_a_queue = details.get(_QUEUE) not in (b"noqueue\0", b"noop\0")
+        has_a_program = bool(_number(attributes_in(details.get(_XDP, b"")), _XDP_MODE))
+        found[index] = Interface(
+            bool(flags & _UP), mac, kind, master, has_timers, has_a_queue, has_a_program
+        )
     return found
 
 

@@ -13,12 +13,13 @@ A host first asks for its gateway by ARP, and sends nothing if it gets no answer
 
 A filter may limit the rate of packets, which it counts in real time. A probe that a router with
 such a rule loses is sent again after ever longer rests. If the limit is too slow for that, the loss
-proves nothing. A limit of another kind, such as tc's, shows only when a lost probe later passes.
+proves nothing. A limit that rate_limits.py cannot see shows only when a lost probe later passes.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import lru_cache, partial
 from ipaddress import ip_address
+from math import inf
 from socket import IPPROTO_TCP, IPPROTO_UDP, inet_aton, inet_ntoa
 from time import sleep, thread_time
 from typing import TypeVar
@@ -64,6 +65,7 @@ class Probes:
         # arrive, at this revision, and one that must be blocked, at any.
         self.doubted_loss: int | None = None
         self.doubted_block: int | None = None
+        self.doubted_host: LabHost | None = None  # at this revision
         self.took_s = 0.0  # of CPU time, and of rests. The caller may set it back
 
     def forward(self, switch: int, in_port: int, frame: Frame) -> list[Copies]:
@@ -72,15 +74,18 @@ class Probes:
         """
         if self._revision != self._network.revision:
             self._revision, self.doubted_loss = self._network.revision, None
-            self._gateways, self._periods_s = {}, {}
+            self._gateways, self._periods_s, self.doubted_host = {}, {}, None
         kernel, probe, entry = self._kernels[switch], frame.original, (switch, in_port)
         if len(probe) == _HOSTS_FRAME_BYTES:
             own = self._lab_hosts.get(self._wiring.host_at[entry].name)
             if own and own.has_no_route_to(str(ip_address(self._network.destination_of(frame)))):
+                self._doubt_the_routes(own, frame)
                 self._network.without_a_hosts_route.add((*entry, frame))
                 return [()]
             self._network.without_gateway.pop((*entry, frame), None)
             if not (mac := self._first_hop(entry, frame)):
+                if own and self._next_hop(entry, frame):
+                    self._doubt_the_routes(own, frame)
                 self._network.without_gateway[*entry, frame] = bool(self._next_hop(entry, frame))
                 self._lost[*entry, frame] = partial(self._ask_anew, entry, frame)
                 return [()]
@@ -116,6 +121,11 @@ class Probes:
             for copies in ways
         ]
 
+    def _doubt_the_routes(self, host: LabHost, frame: Frame) -> None:
+        """The host cannot send the frame by the routes that Winnow has read."""
+        if host.unread and frame.headers not in self._network.to_be_blocked:
+            self.doubted_host = host
+
     def _after_rests(self, switch: int, frame: Frame, send: Callable[[], _Got]) -> _Got | None:
         """After a router's first true loss, its others get only twice what has ever been needed.
 
@@ -149,6 +159,8 @@ class Probes:
         kernel = self._kernels[switch]
         if not kernel.may_forward(self._network.destination_of(frame)):
             return 0.0
+        if kernel.has_kept_packets_back():
+            return inf
         if switch not in self._periods_s:
             self._periods_s[switch] = kernel.rate_limits_period_s()
         return self._periods_s[switch]

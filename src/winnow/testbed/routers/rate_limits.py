@@ -8,6 +8,8 @@ router drops shows nothing, until it has been sent again after the limit's perio
     -m recent, -m statistic        never: no rest makes their answer certain
 
 It reads nftables and the old iptables. A rule that only logs decides nothing, and is left out.
+The rate of tc's policer or of an eBPF program is not read, so no rest makes their answer certain.
+tc's queues count what they keep back, so such a one matters only once it has done that.
 """
 
 import ctypes
@@ -18,7 +20,7 @@ from contextlib import suppress
 from math import inf
 
 from winnow.testbed.routers.kernel_tables import attributes_in, parts_of
-from winnow.testbed.system.netlink import DUMP, ask
+from winnow.testbed.system.netlink import DUMP, ask, attribute
 from winnow.testbed.system.stacks import PrivateStack
 
 _NETFILTER, _GET_RULES, _GET_OBJECTS = 12, 0xA07, 0xA13
@@ -28,6 +30,49 @@ _RATE, _UNIT, _COUNTS_BYTES, _MOST_PROBE_BYTES = 1, 2, 4, 200
 _UNCERTAIN = (b"recent", b"statistic", b"quota", b"connlimit", b"hashlimit", b"limit")
 _LOGS, _VERDICTS = (b"log", b"LOG", b"NFLOG"), (b"immediate", b"reject")
 _GET_INFO, _GET_ENTRIES, _INFO, _ENTRIES_AT, _MATCHES_AT = 64, 65, struct.Struct("=80xI"), 40, 112
+_GET_QUEUE, _GET_FILTER, _GET_ACTION, _KIND, _OPTIONS, _COUNTS, _PROGRAMS_ID = (
+    38,
+    46,
+    50,
+    1,
+    2,
+    3,
+    11,
+)
+_OF_TC = struct.Struct("=4xiII4x")  # its interface, its handle and its parent
+_KEPT_BACK = struct.Struct("=12xI12xI")  # the packets that a queue has dropped, and that it holds
+_HOOKS, _INGRESS, _EGRESS = 0xFFFFFFF1, 0xFFFFFFF2, 0xFFFFFFF3
+
+
+def _queues(kernel: socket.socket) -> Iterator[tuple[int, int, int, dict[int, bytes]]]:
+    for queue in ask(kernel, _GET_QUEUE, DUMP, bytes(_OF_TC.size)):
+        interface, handle, parent = _OF_TC.unpack_from(queue)
+        yield interface, handle, parent, attributes_in(queue[_OF_TC.size :])
+
+
+def has_kept_packets_back(kernel: socket.socket) -> bool:
+    """Whether one of tc's queues has. The hooks for filters are no queues."""
+    counts = (it.get(_COUNTS) for _, _, parent, it in _queues(kernel) if parent != _HOOKS)
+    return any(any(_KEPT_BACK.unpack_from(each)) for each in counts if each)
+
+
+def has_a_policer(kernel: socket.socket) -> bool:
+    """Whether tc has one, or a program that may be one. Classic BPF cannot count packets."""
+    for interface, handle, parent, _ in _queues(kernel):
+        for hook in (_INGRESS, _EGRESS) if parent == _HOOKS else filter(None, [handle]):
+            filters = ask(kernel, _GET_FILTER, DUMP, _OF_TC.pack(interface, 0, hook))
+            for details in (attributes_in(each[_OF_TC.size :]) for each in filters):
+                is_bpf = _text(details.get(_KIND)) == b"bpf"
+                if is_bpf and _PROGRAMS_ID in attributes_in(details.get(_OPTIONS, b"")):
+                    return True
+            if filters and any(_has_an_action(kernel, kind) for kind in (b"police", b"bpf")):
+                return True
+    return False
+
+
+def _has_an_action(kernel: socket.socket, kind: bytes) -> bool:
+    wanted = attribute(1, attribute(1, attribute(_KIND, kind + b"\0")))
+    return bool(ask(kernel, _GET_ACTION, DUMP, bytes(4) + wanted))
 
 
 def longest_period_s(stack: PrivateStack, has_tunnels: bool) -> float:
@@ -79,6 +124,8 @@ def _of_expression(name: bytes, details: dict[int, bytes]) -> float:
 def _of_match(name: bytes, revision: int, data: bytes) -> float:
     if name == b"limit":
         return float(struct.unpack_from("=I", data)[0] / 1e4)
+    if name == b"bpf" and revision and struct.unpack_from("=H", data)[0]:  # eBPF, and not classic
+        return inf
     if name == b"hashlimit" and revision >= 2:
         return float(struct.unpack_from("=256xQ", data)[0] / 1e6)
     return inf if name in _UNCERTAIN else 0.0

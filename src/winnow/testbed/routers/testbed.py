@@ -43,6 +43,10 @@ _LIMITED = (
     "That may be only because router {} limits the rate of packets, and Winnow sends its own at "
     "once (lift that limit, or take that kind of packet out of `traffic`)"
 )
+_UNREAD_ROUTES = (
+    "That may be only because {0.name} has other routes than Winnow has read, from `{0.unread}` "
+    "(set them with `ip` or `route` under its `exec`, or give it the label `gateway`)"
+)
 _TIMED = (
     "That may be only because the kernel of router {} runs STP or LACP, whose timers are not "
     "skipped (use --real-time)"
@@ -269,6 +273,8 @@ class RouterTestbed(Testbed):
         timed = next((number for number, it in self._kernels.items() if it.has_timers), None)
         if timed and self.poller.skipped_s and not self._crashed:
             raise ControllerError(f"{failure}. {_TIMED.format(timed)}", Reason.UNCONFIRMED)
+        if not self._crashed and (host := self._probes.doubted_host):
+            raise ControllerError(f"{failure}. {_UNREAD_ROUTES.format(host)}", Reason.UNCONFIRMED)
         if not self._crashed and (
             router := self._probes.doubted_loss or self._router_with_a_rate_limit()
         ):

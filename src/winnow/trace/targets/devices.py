@@ -40,6 +40,7 @@ class P4RuntimeSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     actions: dict[str, str] = {}  # each with its effects, as in "set eth_dst mac, forward port"
     defaults: dict[str, str] = {}  # the tables' default actions, where the P4Info has none
     first: dict[str, str] = {}  # effects on "arp" or "lldp" that the program has outside its tables
+    on_miss: tuple[str, ...] = ()  # tables that the program applies only if no earlier has decided
     unrelated: tuple[str, ...] = ()  # the parts of the program that decide no frame's fate
     cpu_port: Annotated[int, limited("is no port", ge=0, lt=2**32)] | None = None
 

@@ -1,7 +1,7 @@
 """Reads a containerlab file: its nodes with the settings that they inherit, and its links.
 
 A lab does not say which nodes forward, nor what address a host has. The first is guessed, and the
-second is read from the `ip` commands under the host's `exec`. Labels can decide both:
+second is read from the `ip` and `route` commands under its `exec`. Labels can decide both:
 
     pc1: {kind: linux, labels: {role: host, ip: 192.168.11.2/24, gateway: 192.168.11.1}}
 """
@@ -13,7 +13,7 @@ from ipaddress import ip_address, ip_interface, ip_network
 from itertools import starmap
 from typing import Any, NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from winnow.trace.flaws import FlawError, convert, listing
 from winnow.trace.topologies.drawings import CableEnd, Drawing
@@ -36,6 +36,16 @@ _ROUTE = re.compile(
 _ROUTE_TO_A_LINK = re.compile(
     r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace) +(?P<prefix>[\da-fA-F]*[.:][\da-fA-F.:/]+) +dev +"
     r"(?P<interface>[\w.-]+) *(?:$|[;&|'\"])"
+)
+_OLD_ROUTE = re.compile(
+    r"\broute +(?:-[46] +|-A +inet6? +)?add +(?:-net +|-host +)?"
+    r"(?P<prefix>default|[\da-fA-F.:/]+)(?: +netmask +(?P<mask>[\d.]+))? +"
+    r"gw +(?P<gateway>[\da-fA-F]*[.:][\da-fA-F.:]+)"
+)
+# The commands that leave a host's routes alone, or only remove the management network's.
+_WITHOUT_ROUTES = re.compile(
+    r"(sleep|tail|true|echo|ping6?|sysctl|ethtool|tc|ip +(-[46] +)?[aln]\w*)( |$)"
+    r"|(ip +(-[46] +)?r\w*|route) +del\w* +default|(\S*/)?(b?a)?sh( +-\w*c)?$|$"
 )
 _Settings = dict[str, Any]
 
@@ -113,6 +123,10 @@ class LabFile(NamedTuple):
             *(it["address"] for it in added),
         ]
         routes = [(it["prefix"], it["gateway"]) for it in _ROUTE.finditer(script)]
+        routes += [
+            ("/".join(filter(None, it.group("prefix", "mask"))), it["gateway"])
+            for it in _OLD_ROUTE.finditer(script)
+        ]
         routes += [("default", str(labels["gateway"]))] if "gateway" in labels else []
         direct = (it for it in _ROUTE_TO_A_LINK.finditer(script) if it["interface"] in interfaces)
         try:
@@ -127,7 +141,20 @@ class LabFile(NamedTuple):
             return None
         labels["ip"] = str(own[4].ip)
         table |= dict.fromkeys(map(str, subnets), "")
-        return LabHost(name, table, str(own[6].ip) if 6 in own else "")
+        unread = "" if "gateway" in labels else _unread_command(self.nodes[name])
+        return LabHost(name, table, str(own[6].ip) if 6 in own else "", unread or UNSET)
+
+
+def _unread_command(node: LabNode) -> str:
+    """Names the first program of a host that may set a route which is not read. Its arguments may
+    be secrets.
+    """
+    script = ";".join((f"{node.entrypoint} {node.cmd}", *node.exec))
+    for command in map(str.strip, re.split(r"[;&|'\"\n]", script)):
+        is_read = any(each.search(command) for each in (_ROUTE, _OLD_ROUTE, _ROUTE_TO_A_LINK))
+        if not (is_read or _WITHOUT_ROUTES.match(command)):
+            return " ".join(command.split()[:2])
+    return ""
 
 
 def _route(prefix: str, gateway: str) -> tuple[str, str]:

@@ -86,6 +86,7 @@ class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
     # The gateway for each prefix, which is "" for the host's own subnet.
     routes: dict[str, str] = {}
     ipv6: str = ""
+    unread: str | UnsetType = UNSET  # a command of its own that may set further routes
 
     def next_hop(self, address: str) -> str | None:
         """The gateway, or the address itself if that is in the host's subnet."""

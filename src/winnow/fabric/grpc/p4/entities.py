@@ -8,7 +8,7 @@ from winnow.fabric.device import Effects
 from winnow.fabric.grpc.p4 import others
 from winnow.fabric.grpc.p4.entries import CheckedEntry, EntryKey, P4Rule, entry_of, table_with
 from winnow.fabric.grpc.p4.others import KINDS, OtherKey, entity_of, kind_of
-from winnow.fabric.grpc.p4.pipeline import Pipeline, TableInfo
+from winnow.fabric.grpc.p4.pipeline import Pipeline, TableInfo, decides
 from winnow.fabric.grpc.status import BatchError, CallError, Code, UnsupportedCallError, invalid
 from winnow.fabric.switches.tables import FlowEntry, Tables
 from winnow.protocols.grpc_definitions import Proto, p4
@@ -38,6 +38,7 @@ class Entities:
         self.defaults: dict[int, P4Rule | None] = {}  # by the place of each table
         self._stored: dict[_Key, _Stored] = {}
         self._sizes: Counter[int] = Counter()  # by the id of each table
+        self._deciding: Counter[int | None] = Counter()  # how many entries do, by a table's place
         self._users: Counter[OtherKey] = Counter()
         doubts = [each.doubt for each in pipeline.packet_in.values()]
         for table in pipeline.tables.values():
@@ -94,7 +95,19 @@ class Entities:
                 effects.edited_otherwise |= not isinstance(key, EntryKey)
                 effects.edited_rules += [each.rule for each in (old, new) if each and each.rule]
                 doubts += [new.doubt] if new and new.doubt else []
+        doubts += (
+            f'"{later.name}" may overrule "{earlier.name}" (list it first in `tables`, or under '
+            "`on_miss` if the program applies it only to frames that are still undecided)"
+            for earlier, later in self.pipeline.rivals
+            if self._decides_any(earlier) and self._decides_any(later)
+        )
         return next(iter(doubts), ""), BatchError(outcomes) if any(outcomes) else None
+
+    def _decides_any(self, table: TableInfo) -> bool:
+        """Only a filter's default counts, since most other tables drop what they do not know."""
+        default = self.defaults.get(table.place or 0) if self.pipeline.is_a_filter(table) else None
+        by_default = default is not None and decides(default.instructions.effects)
+        return by_default or self._deciding[table.place] > 0
 
     def _checked(self, update: Proto) -> list[tuple[_Key, _Stored | None]]:
         """Returns what an update is about, and what is to be there after it."""
@@ -193,10 +206,12 @@ class Entities:
             return
         self._sizes[key.table_id] += (new is not None) - (old is not None)
         if old and old.rule:
+            self._deciding[old.rule.table] -= decides(old.rule.instructions.effects)
             table = self.tables.by_id[old.rule.table]
             if indexed := table.find(old.rule.match, old.rule.priority):
                 table.remove(indexed)
         if new and new.rule:
+            self._deciding[new.rule.table] += decides(new.rule.instructions.effects)
             self.tables.by_id[new.rule.table].put(FlowEntry(new.rule, 0, 0, 0, 0, 0.0, 0.0))
 
     def read(self, request: Proto) -> tuple[list[Proto], BatchError | None]:

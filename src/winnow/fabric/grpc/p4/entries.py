@@ -5,7 +5,7 @@ The rules and their error codes are those of the P4Runtime specification.
 from functools import lru_cache
 from typing import NamedTuple
 
-from winnow.fabric.grpc.p4.pipeline import Operand, Pipeline, TableInfo
+from winnow.fabric.grpc.p4.pipeline import Operand, Pipeline, TableInfo, decides
 from winnow.fabric.grpc.status import CallError, Code, invalid
 from winnow.fabric.openflow.actions import Instructions
 from winnow.fabric.openflow.match import Match
@@ -102,9 +102,12 @@ def _entry_of(pipeline: Pipeline, serialized: bytes) -> CheckedEntry:
     priority = f" priority={entry.priority}" if entry.priority else ""
     match = "default" if key.is_default else ",".join(words) or "any"
     text, rule = f"table={table.name}{priority} match={match}", None
+    if_unmapped = table.doubt
     if entry.HasField("action"):
         action, doubt = _action_of(pipeline, table, entry)
         text, doubts = f"{text} actions={action}", [*doubts, doubt]
+        if not (if_unmapped or key.is_default) and decides(action.effects):
+            if_unmapped = f'"{table.name}" is `unrelated`, and yet has an entry with {action}'
         if entry.idle_timeout_ns:
             doubts.append("the switches send no notice of an idle entry")
         if entry.HasField("meter_config"):
@@ -113,7 +116,7 @@ def _entry_of(pipeline: Pipeline, serialized: bytes) -> CheckedEntry:
             rank = entry.priority or prefix_bits
             rule = P4Rule(table.place, rank, Match(value, mask, b""), action, key.is_default, text)
     is_idle = key.is_default and text.endswith(" actions=NoAction")
-    doubt = next(filter(None, doubts), "") if table.place is not None else table.doubt
+    doubt = next(filter(None, doubts), "") if table.place is not None else if_unmapped
     return CheckedEntry(key, entry.SerializeToString(), text, rule, "" if is_idle else doubt)
 
 

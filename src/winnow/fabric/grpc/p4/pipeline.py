@@ -4,18 +4,30 @@ Winnow runs no P4 program. A frame passes the mapped tables in the target's orde
 decides its fate. Whatever is not mapped is stored and read back like the rest. But it has a
 *doubt*, unless the target calls it unrelated. Once it is put to use, the run has no verdict.
 
+A P4Info does not tell the program's order, but it does tell a filter or a table with priorities
+from a plain one. Programs apply those last, so that they overrule the rest, and the target must
+then list them first. So one that is listed later has a doubt too, once both have entries.
+
 Each match field has a place in the integer that holds a frame's headers (see openflow/fields.py).
 A mapped one has that of its header. All others, such as metadata, lie above the headers.
 """
 
 from collections.abc import Callable, Iterable
+from itertools import combinations
 from typing import NamedTuple
 
 from winnow.fabric.grpc.status import CallError, Code
 from winnow.fabric.openflow.fields import FIELDS, Field
 from winnow.protocols.ethernet import ETHERTYPES
 from winnow.protocols.grpc_definitions import Proto
-from winnow.trace.targets.devices import HEADERS, OUT_PORT, Effect, P4RuntimeSpec, effects_in
+from winnow.trace.targets.devices import (
+    DECIDING,
+    HEADERS,
+    OUT_PORT,
+    Effect,
+    P4RuntimeSpec,
+    effects_in,
+)
 
 HEADER_NAMED = {field.name: field for field in FIELDS if field.name in HEADERS}
 _SETTABLE = HEADERS[1:5]
@@ -23,6 +35,7 @@ _MATCH_KINDS = {2: "exact", 3: "lpm", 4: "ternary", 5: "range", 6: "optional"}
 _USUAL_FIELDS = {"ingress_port": "in_port", "egress_port": OUT_PORT}
 _USUAL_ACTIONS = {"NoAction": "continue"}
 _DEFAULT_ONLY, _TABLE_ONLY = 2, 1  # the scopes of an action in a table
+_SENDING = ("forward", "multicast", "flood")
 _MOST_BITS = 2048
 
 
@@ -70,6 +83,10 @@ class TableInfo(NamedTuple):
         return any(it.id == action_id and it.scope != barred for it in self.info.action_refs)
 
 
+def decides(effects: Iterable[Effect]) -> bool:
+    return any(each.verb in DECIDING for each in effects)
+
+
 def _as_mac(number: int) -> str:
     return number.to_bytes(6).hex(":")
 
@@ -93,7 +110,7 @@ class Pipeline:
     """It never changes, so all the switches that run one P4Info share one."""
 
     def __init__(self, p4info: Proto, spec: P4RuntimeSpec) -> None:
-        _require_named((*spec.tables, *spec.defaults), p4info.tables, "table")
+        _require_named((*spec.tables, *spec.defaults, *spec.on_miss), p4info.tables, "table")
         _require_named(spec.actions, p4info.actions, "action")
         self.p4info, self.spec = p4info, spec
         self._fields = {name: name for name in HEADERS} | _USUAL_FIELDS | spec.fields
@@ -113,7 +130,21 @@ class Pipeline:
             if it in spec.first
         }
         self.order = sorted(mapped, key=lambda each: each.place or 0)
+        # Each table that may be overruled, with a later one that may do that.
+        self.rivals = [
+            (earlier, later)
+            for earlier, later in combinations(self.order, 2)
+            if (self.is_a_filter(earlier), earlier.has_priorities)
+            < (self.is_a_filter(later), later.has_priorities)
+            and not self.is_a_filter(earlier)
+            and {*_names_of(later.info)}.isdisjoint(spec.on_miss)
+        ]
         self.packet_in, self.packet_out = map(self._packet_header, ("packet_in", "packet_out"))
+
+    def is_a_filter(self, table: TableInfo) -> bool:
+        """Whether none of its actions sends a frame out of a port."""
+        actions = filter(None, (self.actions.get(each.id) for each in table.info.action_refs))
+        return not any(it.verb in _SENDING for each in actions for it in each.effects or ())
 
     def is_unrelated(self, *names: str) -> bool:
         return any(name in self.spec.unrelated for name in names)
