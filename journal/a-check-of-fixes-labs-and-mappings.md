@@ -35,3 +35,17 @@ Heron on 400 switches, with a restart of a replica and two replays to a core, to
 ## Where the manual failed
 
 The example of `[p4runtime]` lacked `defaults`, without which a P4Info that names no default action gives no verdict. Nothing said which table goes first, or how equal next hops are judged. A lab's `fuzz` was silent for four minutes after its failure, while it replayed that in real time. At 2872d6ca1 the same seed ended in 25 s.
+
+## Afterwards
+
+**A host's routes.** `route add` is now read too. To run a host's commands in a namespace would read everything, but needs its image, and most labs' hosts only set an address. So Winnow notes the first command that it can neither read nor knows to leave routes alone. If such a host lacks a route, or its gateway does not answer, the failure has no verdict, and names that command. An image's own entry point is still not seen.
+
+**The order of P4's tables.** A P4Info does not tell it. It does tell which tables have priorities, and which can only drop or punt.
+
+| Option | Why not, or why |
+|---|---|
+| Doubt any frame that two tables would decide differently | That is every frame which a correct ACL drops |
+| Sort the tables by their kind, and ignore the target's order | A wildcard table behind an exact one is a common design, and would be blamed |
+| **Doubt a filter or a table with priorities that follows a plainer one, once both have entries that decide** | The case above has no verdict. The common design says `on_miss`, and is judged |
+
+An entry that forwards or drops in a table that is called `unrelated` is a doubt as well. Two tables of one kind in the wrong order, or an action that is mapped to the wrong effect, leave no trace in a P4Info, and stay a known issue.

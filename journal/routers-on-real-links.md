@@ -60,7 +60,18 @@ Two wrong answers were left, since a limit was known only once it had dropped wa
 | Distrust an answer that changes with no news from the kernel | A daemon that mends a filter gives no news either |
 | **Read the router's rules when it drops a probe that it could have forwarded** | It gives the period. Up to 1.1 s is waited out, and beyond that the loss proves nothing. A router with no limit pays one netlink request for each state of the network |
 
-nftables and the old iptables are read. Rules that only log, and the chains of the router's own traffic, are left out, or most hardened routers would get no verdict. This machine's kernel has no `police` action, so `tc` could not be tried and is not read.
+nftables and the old iptables are read. Rules that only log, and the chains of the router's own traffic, are left out, or most hardened routers would get no verdict.
+
+`tc` and eBPF were at first not read. A shaper of 8 bits a second then got correct routers blamed, and one on forbidden traffic alone hid its leak.
+
+| Option | Why not, or why |
+|---|---|
+| No verdict on a loss at any router that uses `tc` | Many labs shape their links, and an ACL of `tc` could never pass `isolation` |
+| Read each discipline's rate | There are dozens, each with its own format |
+| **Ask the queues whether they have dropped or hold a packet** | All disciplines count that alike. A shaper that the probes never reach costs nothing |
+
+A policer, or an eBPF program at `tc`, XDP or iptables, keeps no such count, so a loss beside one proves nothing. Classic BPF has no memory, and is let be.
+This machine's kernel has no `police` action, so that part was tried only by asking for `mirred` in its place. A router cannot load an eBPF program, having no rights outside its namespace, so it could only attach one that root had pinned. That has no test, and one attached by `tcx` is not seen.
 
 On `fat-tree:64` with 24 hosts, the first check sent 37,988 probes in 4.6 s of CPU, and the one after a link failure 5,608 in 1.2 s. That is one run on a loaded machine. Before the repeated probing was paced, a fuzzing run there took 344 s where the model's took 98 s; that was not measured again.
 

@@ -153,7 +153,7 @@ def test_a_targets_own_inputs_are_drawn_as_declared_also_with_no_switches() -> N
 
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
-    asked_for = dict.fromkeys(("controller-wipe", "link-silent", "link-move"), 1.0)
+    asked_for = dict.fromkeys(("controller-wipe", "link-silent", "link-lossy", "link-move"), 1.0)
     target = upgraded_from(TARGET, replace(DECLARING, fuzz_weights=asked_for))
     bursts = run(1, generate("fat-tree:100"), target)
     assert {line.do for line in lines_of(bursts)} >= {*FAULT_KINDS, *RECOVERY_OF.values()}

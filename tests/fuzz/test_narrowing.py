@@ -27,7 +27,7 @@ STACK = replace(
     machines={"chassis": 2},
     # At their defaults some forms of these come twice in a run, and a new kind may crowd them out.
     fuzz_weights={"controller-wipe": 2, "channel-reset": 3, "channel-slow": 3}
-    | dict.fromkeys(("link-silent", "link-move", "controller-stop", "disk-full"), 2),
+    | dict.fromkeys(("link-silent", "link-lossy", "link-move", "controller-stop", "disk-full"), 2),
 )
 
 

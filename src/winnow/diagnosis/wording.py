@@ -8,6 +8,7 @@ from winnow.trace.targets.target import AT_ONCE, HITLESS, NEVER
 _NEWS = {
     "link-down": "A link that fails",
     "link-silent": "A link that fails silently",
+    "link-lossy": "A link that loses some frames",
     "link-move": "A link that is plugged in elsewhere",
     "link-up": "A link that comes back",
     "switch-down": "A switch that fails",

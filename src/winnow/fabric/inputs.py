@@ -1,7 +1,7 @@
 """Carries out the inputs that change the data plane, in a run or in the diagnosis of its trace."""
 
 from winnow.fabric.network import Network
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import USUAL_LOSS_PERCENT, Line
 
 
 def rewire(network: Network, line: Line, now_s: float) -> bool:
@@ -13,6 +13,9 @@ def rewire(network: Network, line: Line, now_s: float) -> bool:
             return network.note_cables(
                 network.wiring.silence_link(near, far, line.a_port, line.way)
             )
+        case Line(do="link-lossy", a=int(near), b=int(far)):
+            percent = line.percent or USUAL_LOSS_PERCENT
+            return network.wiring.make_lossy(near, far, line.a_port, line.way, percent)
         case Line(do="link-move", a=int(near), b=int(far), switch=int(switch), port=int(port)):
             ports = network.wiring.move_link(near, far, line.a_port, (switch, port))
             return network.note_cables(ports)

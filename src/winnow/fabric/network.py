@@ -351,6 +351,8 @@ class Network:
         for port, frame in frames:
             if self.wiring.silent_ends and (switch, port) in self.wiring.silent_ends:
                 continue
+            if self.wiring.lossy_ends and self.wiring.loses_by_chance((switch, port)):
+                continue
             if (far_end := self.wiring.far_ends[switch][port]) is not None:
                 arrivals.append((*far_end, frame))
             elif host := self._attached_host(switch, port):

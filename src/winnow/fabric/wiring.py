@@ -1,6 +1,8 @@
 """Keeps track of what is plugged into each port, and of which links and switches are up."""
 
+from collections import Counter
 from functools import cache
+from hashlib import blake2b
 from ipaddress import IPv4Address, IPv4Network
 from itertools import permutations
 from typing import Any
@@ -28,6 +30,21 @@ def link_between(one: int, other: int) -> LinkEnds:
     return (one, other) if one < other else (other, one)
 
 
+class Losses:
+    """Says which of the frames that leave a port are lost. It counts each sort of frame apart, so
+    that a replay loses the same third update, though it has one more heartbeat before that.
+    """
+
+    def __init__(self, place: Place, percent: int) -> None:
+        self.percent, self._place = percent, place
+        self._counts: Counter[str] = Counter()
+
+    def takes_the_next(self, sort: str) -> bool:
+        self._counts[sort] += 1
+        drawn = blake2b(f"{self._place} {sort} {self._counts[sort]}".encode(), digest_size=4)
+        return int.from_bytes(drawn.digest()) % 100 < self.percent
+
+
 class Wiring:
     def __init__(self, topology: Topology) -> None:
         # Each host at the port by which it sends now, and as it is on each of its ports.
@@ -38,6 +55,7 @@ class Wiring:
         self.down_switches: set[int] = set()
         self.down_ends: set[Place] = set()  # both ports of each link that is down
         self.silent_ends: set[Place] = set()  # ports that are up, and lose all that they send
+        self.lossy_ends: dict[Place, Losses] = {}
         self.down_ports: set[Place] = set()  # edge ports
         # For each switch, where each port leads: None for an edge port.
         self.far_ends: dict[int, dict[int, Place | None]] = {each: {} for each in topology.switches}
@@ -117,28 +135,30 @@ class Wiring:
     # The next three methods return the ports at which anything has changed.
 
     def set_link(self, one: int, other: int, port: int | None, up: bool) -> list[Place]:
-        """To bring a link up also ends its silence, and plugs it in where it belongs."""
+        """To bring a link up also ends its silence and its losses, and plugs it in where it belongs."""
         changed: list[Place] = []
         for home in self.cables(one, other, port):
             ends = [self._moved_to.get(end, end) for end in home]
             if not up:
                 changed += (end for end in ends if end not in self.down_ends)
                 self.down_ends.update(ends)
-            elif ends != [*home] or {*ends} & (self.down_ends | self.silent_ends):
+            elif ends != [*home] or {*ends} & {
+                *self.down_ends,
+                *self.silent_ends,
+                *self.lossy_ends,
+            }:
                 changed += dict.fromkeys((*ends, *home))
                 self.down_ends.difference_update(ends)
                 self.silent_ends.difference_update(ends)
+                self.lossy_ends = {
+                    at: it for at, it in self.lossy_ends.items() if at not in changed
+                }
                 self._plug_in(home, home)
         self._islands.clear()
         return changed
 
     def silence_link(self, one: int, other: int, port: int | None, way: Way | None) -> list[Place]:
-        senders = (
-            self._moved_to.get(end, end)
-            for cable in self.cables(one, other, port)
-            for end, its_way in zip(cable, ("out", "in"), strict=True)
-            if way in (None, its_way)
-        )
+        senders = self._senders(one, other, port, way)
         changed = [end for end in senders if end not in self.silent_ends]
         self.silent_ends.update(changed)
         self._islands.clear()
@@ -155,6 +175,26 @@ class Wiring:
                 self._islands.clear()
                 return [near, far, place]
         return []
+
+    def _senders(self, one: int, other: int, port: int | None, way: Way | None) -> list[Place]:
+        return [
+            end
+            for plugs in self.plugs(one, other, port)
+            for end, its_way in zip(plugs, ("out", "in"), strict=True)
+            if way in (None, its_way)
+        ]
+
+    def make_lossy(
+        self, one: int, other: int, port: int | None, way: Way | None, percent: int
+    ) -> bool:
+        known = {end for end, losses in self.lossy_ends.items() if losses.percent == percent}
+        changed = [end for end in self._senders(one, other, port, way) if end not in known]
+        self.lossy_ends |= {end: Losses(end, percent) for end in changed}
+        return bool(changed)
+
+    def loses_by_chance(self, exit_: Place, sort: str = "") -> bool:
+        """Call it once for each frame that leaves this port."""
+        return exit_ in self.lossy_ends and self.lossy_ends[exit_].takes_the_next(sort)
 
     def _plug_in(self, home: tuple[Place, Place], ends: tuple[Place, Place]) -> None:
         """Moves the plugs of the link that the topology has at the ports `home`."""

@@ -67,6 +67,8 @@ def _by_its_row(setting: Setting) -> Line | None:
     if line.a is not None and line.b is not None:
         ports = setting.terrain.ports_between(line.a, line.b)
         line = replace(line, a_port=setting.variant.choice([None, *ports])) if ports[1:] else line
+        if "percent" in kind.optional:
+            line = replace(line, percent=setting.variant.choice((20, None, 80)))
         ways: tuple[Way | None, ...] = (None, None, "out", "in")
         return replace(line, way=setting.variant.choice(ways)) if "way" in kind.optional else line
     if setting.target.routers and kind.optional:

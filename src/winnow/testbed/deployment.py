@@ -470,10 +470,11 @@ class Deployment:
 
     def is_judged(self) -> bool:
         """Whether it is fair to check the invariants now: a majority of the replicas is healthy,
-        no control channel is down or slow, and no disk is full.
+        no control channel is down or slow, no link is lossy, and no disk is full.
         """
         is_hindered = self.cut_channels or self.exchange.conditions.is_slow
-        return not (is_hindered or self.full_disks.members) and self.has_majority()
+        is_faulty = self.full_disks.members or self.network.wiring.lossy_ends
+        return not (is_hindered or is_faulty) and self.has_majority()
 
     @property
     def are_all_in_service(self) -> bool:

@@ -4,7 +4,7 @@ import shlex
 
 from winnow.trace.events import Node, Summary
 from winnow.trace.scenarios.kinds import KINDS
-from winnow.trace.scenarios.lines import Line, ReplicaName, Selector
+from winnow.trace.scenarios.lines import USUAL_LOSS_PERCENT, Line, ReplicaName, Selector
 from winnow.trace.scenarios.selecting import names_peers
 from winnow.trace.violation import Violation, Witness
 
@@ -27,6 +27,7 @@ def describe_line(line: Line) -> str:
         if line.way
         else "all frames",
         jump=f"{abs(line.by_s or 0):g} s {'back' if (line.by_s or 0) < 0 else 'ahead'}",
+        percent=line.percent or USUAL_LOSS_PERCENT,
         b=line.b,
         switch=line.switch,
         port=line.port,

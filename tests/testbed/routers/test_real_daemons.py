@@ -18,6 +18,7 @@ from winnow.onboarding.checkup import check_up
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
+from winnow.testbed.verdict.coverage import ENDED_UNJUDGED
 from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Settle, Trace
 from winnow.trace.file import read_trace
 from winnow.trace.outcome import Reason
@@ -117,6 +118,31 @@ def test_a_silent_link_is_a_blackhole_unless_the_routers_notice_it_in_time(
     trace = run(tmp_path, target, "ring:3,hosts=3", {"do": "link-silent", "a": 1, "b": 2})
     assert trace.summary.outcome.ending == ending
     assert labels_since_the_first_input(trace, 1, 2) == []
+
+
+def test_a_lossy_link_loses_the_same_hellos_in_each_run_and_is_judged_once_it_is_mended(
+    tmp_path: Path,
+) -> None:
+    link, counts = {"a": 1, "b": 2}, []
+    lossy, mended = {"do": "link-lossy", "way": "out", **link}, {"do": "link-up", **link}
+    for _ in range(2):
+        lines = lossy, mended | {"wait": 41}
+        trace = run(tmp_path, TARGETS / "bird/ospf.toml", "ring:3,hosts=3", *lines)
+        assert trace.summary.outcome.ending == "clean"
+        began_us, ended_us = (each.time_us for each in trace.records if isinstance(each, Input))
+        meanwhile = (it for it in trace.records if began_us < it.time_us < ended_us)
+        hellos = [it for it in meanwhile if isinstance(it, Message) and "Hello" in it.label]
+        counts += [[sum(~it.source == at and ~it.dest == 2 for it in hellos) for at in (1, 3)]]
+    (first, sent), (second, _) = counts
+    assert 0.2 * sent < first < 0.8 * sent and abs(first - second) <= 1  # the last may be late
+
+
+def test_a_fabric_is_not_judged_while_a_link_is_lossy(tmp_path: Path) -> None:
+    lossy = {"do": "link-lossy", "a": 1, "b": 2, "percent": 99}
+    summary = run(
+        tmp_path, TARGETS / "bird/ospf.toml", "tree:3", lossy, SETTLE | {"wait": 20}
+    ).summary
+    assert (summary.violation, summary.warnings) == (None, (ENDED_UNJUDGED,))
 
 
 @pytest.mark.parametrize(("option", "invariant"), [("", "hitless"), ("graceful restart;", None)])

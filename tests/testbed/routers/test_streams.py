@@ -97,6 +97,9 @@ FAULTS = {
     "a silent link on the way": outage(
         3, {"do": "link-silent", **FAR_LINK}, {"do": "link-up", **FAR_LINK}
     ),
+    "a lossy link on the way": outage(
+        3, {"do": "link-lossy", "percent": 20, **FAR_LINK}, {"do": "link-up", **FAR_LINK}
+    ),
     "lost acknowledgements": outage(
         3, {"do": "link-silent", "way": "in", **FAR_LINK}, {"do": "link-up", **FAR_LINK}
     ),

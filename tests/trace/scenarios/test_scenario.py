@@ -33,6 +33,7 @@ IN_WORDS = {
     '{"do": "link-silent", "a": 1, "b": 2, "a_port": 1, "way": "in"}': (
         "link 1-2 at port 1:1 loses the frames from switch 2, and its ports stay up"
     ),
+    '{"do": "link-lossy", "a": 1, "b": 2, "percent": 20}': "link 1-2 loses 20% of all frames",
     '{"do": "link-move", "a": 3, "b": 4, "switch": 2, "port": 4}': (
         "link 3-4 is unplugged from switch 4, and plugged into port 2:4"
     ),

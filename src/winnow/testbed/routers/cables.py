@@ -90,6 +90,15 @@ class Cables:
 
     def cross(self, exit_: Place, frame: bytes) -> None:
         """Carries a frame that has left this port to the other end of its link, if that works."""
+        if not self.loses(exit_):
+            self._cross_anyway(exit_, frame)
+
+    def loses(self, exit_: Place, sort: str = "") -> bool:
+        """Whether the next frame of this sort that leaves the port is lost."""
+        return self.is_silent(exit_) or self._wiring.loses_by_chance(exit_, sort)
+
+    def deliver(self, exit_: Place, frame: bytes) -> None:
+        """Carries a frame for which `loses` was asked when it was sent."""
         if not self.is_silent(exit_):
             self._cross_anyway(exit_, frame)
 

@@ -57,7 +57,7 @@ class _Lane:
 
     def _deliver(self, contents: bytes) -> None:
         _, place, frame = self.frames.pop(id(contents))
-        self._cables.cross(place, frame)
+        self._cables.deliver(place, frame)
 
 
 class RouterWiring(ProcessWiring):
@@ -150,7 +150,7 @@ class RouterWiring(ProcessWiring):
         return lane
 
     def _send(self, lane: _Lane, place: Place, frame: bytes, contents: bytes, label: str) -> None:
-        if self._cables.is_silent(place):
+        if self._cables.loses(place, " ".join(label.split()[:2])):
             return
         if label.startswith(("OSPF Update", "IS-IS LSP")):
             self._flooded_at_s.setdefault(place, self.poller.now_s)

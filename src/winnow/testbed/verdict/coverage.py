@@ -13,8 +13,8 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.target import AT_ONCE, HITLESS, Target
 
 ENDED_UNJUDGED = (
-    "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
-    "`crash` was judged at its end"
+    "the run ended with most replicas down or cut off, or with a channel or a link hindered, so "
+    "only `crash` was judged at its end"
 )
 NO_INVARIANT = "the target has no invariant, so nothing was judged (name some under [check])"
 _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {"do": "settle"})'

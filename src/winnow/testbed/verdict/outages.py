@@ -100,7 +100,8 @@ class OutageWatch:
     def _is_delayed(self) -> bool:
         deployment, exchange = self._deployment, self._deployment.exchange
         is_held = exchange.holds_any and not deployment.wiring.holds_only_greetings
-        return bool(deployment.cut_channels) or is_held or exchange.conditions.is_slow
+        is_losing = deployment.cut_channels or self._network.wiring.lossy_ends
+        return bool(is_losing) or is_held or exchange.conditions.is_slow
 
     def note_sound(self) -> None:
         """Call it when a settle has found no violation. The first call begins the watch."""

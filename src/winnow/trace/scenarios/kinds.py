@@ -100,6 +100,18 @@ KINDS: dict[Action, InputKind] = {
         weight=0,
         variety_of="link-down",
     ),
+    # No fabric can be relied on while a link loses frames at random, so it is judged afterwards.
+    # It is off so that a stored seed draws the run that it always drew. A target with routers
+    # should give it a weight. See journal/lossy-links.md.
+    "link-lossy": _of_a_link(
+        "{link} loses {percent}% of {frames}",
+        "{link} lossy",
+        optional=("a_port", "way", "percent"),
+        simpler=("link-down", "link-silent"),
+        weight=0,
+        lasts="burst",
+        variety_of="link-down",
+    ),
     "link-move": _of_a_link(
         "{link} is unplugged from switch {b}, and plugged into port {switch}:{port}",
         "{link} moved",

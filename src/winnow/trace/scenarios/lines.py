@@ -13,6 +13,7 @@ from winnow.trace.topologies.topology import HostStart, Topology
 Action = Literal[
     "link-down",
     "link-silent",
+    "link-lossy",
     "link-move",
     "link-up",
     "switch-down",
@@ -65,6 +66,7 @@ ReplicaName = int | str
 WAVE_S = 0.0015
 
 LONGEST_JUMP_S = 1e9  # of a clock, either way
+USUAL_LOSS_PERCENT = 50  # of a lossy link
 
 
 # As the `timers` of a selector: those of every process of the target.
@@ -196,6 +198,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     part: Part | None = None  # of the opening settle
     a_port: int | None = None  # picks one of several links between `a` and `b`. None means all
     by_s: float | None = None  # how far a clock jumps, backwards if negative; "by" in a file
+    percent: int | None = None  # of its frames, which a lossy link loses
 
     @property
     def is_opening(self) -> bool:

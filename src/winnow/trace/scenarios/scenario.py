@@ -71,6 +71,7 @@ _WrittenLine = _as_in_a_file(
     orderings=tuple[_WrittenOrdering, ...],
     id=str | int | None,
     by_s=Annotated[float, _JUMP] | None,
+    percent=Annotated[int, limited("is no share of frames (give 1 to 99)", ge=1, le=99)] | None,
     arguments=dict[str, str | int] | None,
     quiet_s=Annotated[float, limited("is not above 0 and within an hour", gt=0, le=3600)] | None,
     repeat=Annotated[int, _ROUNDS] | None,

@@ -26,7 +26,8 @@ _DEFAULTS: dict[str, dict[str, object]] = {
 # The messages of these protocols have no port, and are on channels of these names.
 LINK_STATE_CHANNELS = ("ospf", "isis")
 
-_OF_THE_NETWORK = ("link-down", "link-silent", "switch-down", "port-down", "host-move")
+_OF_LINKS = ("link-down", "link-silent", "link-lossy")
+_OF_THE_NETWORK = (*_OF_LINKS, "switch-down", "port-down", "host-move")
 _OF_PROCESSES = ("controller-crash", "controller-stop", "controller-pause")
 _OF_MESSAGES = ("partition", "channel-reset", "channel-slow", "drop", "hold")
 _OTHERS = ("run", "apply", "invoke", "settle")
