@@ -135,7 +135,7 @@ class Wiring:
     # The next three methods return the ports at which anything has changed.
 
     def set_link(self, one: int, other: int, port: int | None, up: bool) -> list[Place]:
-        """To bring a link up also ends its silence and its losses, and plugs it in where it belongs."""
+        """To bring a link up also ends its silence or losses, and plugs it in where it belongs."""
         changed: list[Place] = []
         for home in self.cables(one, other, port):
             ends = [self._moved_to.get(end, end) for end in home]

@@ -13,11 +13,10 @@ from tests.testbed.routers.test_kernels import run, shell
 from tests.testbed.routers.test_real_daemons import run as recorded
 from winnow.farm.worker.trial import try_in_sandbox
 from winnow.fuzz.narrowing import at_a_router
-from winnow.testbed.errors import ControllerError
 from winnow.fuzz.terrain import Spot
 from winnow.onboarding import frr
 from winnow.onboarding.lab import LabImport
-from winnow.testbed.errors import StartError
+from winnow.testbed.errors import ControllerError, StartError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
