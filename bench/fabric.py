@@ -85,6 +85,18 @@ class Bench:
                     flow_mods.append((other.switch, of.flow_mod(stranger, priority=20)))
         return flow_mods
 
+    def spread(self) -> None:
+        """As `routes`, with a select group wherever there are several shortest paths."""
+        self.send(self.routes())
+        for number, host in enumerate(self.topology.hosts, 1):
+            for switch, nearer in networkx.predecessor(self.graph, host.switch).items():
+                if len(nearer) > 1:
+                    ports = [self.network.wiring.port_towards[switch][each] for each in nearer]
+                    buckets = [of.bucket(of.output(it), weight=1, port=it) for it in ports]
+                    group = of.group_mod(number, of.GROUP_SELECT, *buckets)
+                    entry = of.flow_mod(of.match(eth_dst=mac(host)), of.apply(of.group(number)))
+                    self.send([(switch, group), (switch, entry)])
+
     def flood(self, links: "networkx.Graph[int]") -> None:
         for switch in self.topology.switches:
             ports = [self.network.wiring.port_towards[switch][other] for other in links[switch]]
@@ -173,6 +185,20 @@ def measure_flooding(name: str, bench: Bench, links: "networkx.Graph[int]") -> N
     print(f"peak memory so far: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024} MB")
 
 
+def measure_spreading(bench: Bench) -> None:
+    bench.spread()
+    first: list[float] = []
+    broken: list[float] = []
+    with timed(first):
+        assert bench.checker.check() is None
+    for _ in range(5):
+        bench.network.set_link(*bench.link_in_use(), False, 0.0)
+        with timed(broken):
+            bench.checker.check()
+    report("equal-cost paths: first check", first)
+    report("equal-cost paths: check, a link has failed", broken)
+
+
 def main(spec: str = "fat-tree:400", seed: str = "") -> None:
     seed = seed or str(time.time_ns())
     topology, random = load_topology(spec), Random(seed)
@@ -185,6 +211,7 @@ def main(spec: str = "fat-tree:400", seed: str = "") -> None:
     bench = Bench(topology, random)
     measure_messages(bench)
     measure_checks(bench)
+    measure_spreading(Bench(topology, random))
     graph = Bench(topology, random).graph
     measure_flooding("every link", Bench(topology, random), graph)
     measure_flooding("a tree", Bench(topology, random), networkx.minimum_spanning_tree(graph))

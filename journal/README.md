@@ -97,6 +97,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 
 ## The testbed
 
+- [Every way that a hash could choose](every-way-of-a-hash.md)
 - [No verdict unless the run was like real machines, and judged something](no-verdict-unless-like-real-machines.md)
 - [One judge](one-judge.md)
 - [A switch that is cheap, and that behaves like a real one](switch-emulation.md)

@@ -12,7 +12,7 @@ The false fixes were written before the check's code was read, and then aimed at
 | A controller audits 80 switches after a link fails, and dies if that takes over 0.6 s. It takes about 2 s | **No result** in 90 s, twice. Slowed replays missed 4 of 4, and those in real time hit 2 of 2 | Certified in 14 s | Only the start is slowed: 4 hits of 4, and certified in 19 s |
 | A lab's host whose only route leads elsewhere | **No violation,** since its gateway was guessed | | A blackhole |
 | A P4 ACL drops everything. The "fix" only lists that table last | 23 clean replays and no doubt when its 200 s ran out | | Refused, as are other `defaults`, `first` and `cpu_port` |
-| A gNMI route has a good and a bad next hop | A blackhole or **no violation,** by the ports' numbers | | Open |
+| A gNMI route has a good and a bad next hop | A blackhole or **no violation,** by the ports' numbers | | [A blackhole](every-way-of-a-hash.md) |
 
 The last needs the search for the worst path that routers have, which asks a kernel for each way. An emulated switch gives one answer for a frame.
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from winnow.fabric.by_protocol import switch_maker
 from winnow.fabric.checking.walk import Arrival, Walk, walk
+from winnow.fabric.checking.ways import walk_every_way
 from winnow.fabric.device import Forwarding
 from winnow.fabric.inputs import rewire
 from winnow.fabric.network import Network
@@ -202,7 +203,8 @@ class _Follower:
         wiring, (sender, addressee) = network.wiring, witness.hosts[:2]
         network.expire(now_s)
         self._on_the_way = {wiring.hosts[sender].switch}
-        result = walk(wiring, sender, addressee, self._traffic, self._probe)
+        follow = walk if witness.is_real else walk_every_way
+        result = follow(wiring, sender, addressee, self._traffic, self._probe)
         network.outbox.clear()
         self.next_expiry_us = 1e6 * network.next_expiry_s
         return self._judge(result)
@@ -211,15 +213,16 @@ class _Follower:
         witness, wiring = self._witness, self._network.wiring
         sender, addressee = witness.hosts[:2]
         if witness.kind == "forbidden":
-            return (witness.kind, "") if addressee in result.reached else _SOUND
+            return (witness.kind, "") if result.any_way_to(addressee) else _SOUND
+        worst = result.worst_for(addressee)
         if witness.kind == "leak":
             ending = next((each for each in result.leaks if each.host == witness.hosts[-1]), None)
         elif witness.kind == "loop" and result.loop:
             ending = result.loop
-        elif addressee in result.reached or not wiring.joined_hosts(sender, addressee):
+        elif addressee in worst.reached or not wiring.joined_hosts(sender, addressee):
             ending = None
-        elif result.loss or (witness.is_real and result.dead_ends):
-            ending = self._network.blame(result, addressee)
+        elif worst.loss or (witness.is_real and worst.dead_ends):
+            ending = self._network.blame(worst, addressee)
         else:
             ending = None
         return (ending.kind, ending.place) if ending else _SOUND

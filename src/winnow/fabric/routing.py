@@ -15,10 +15,8 @@ from ipaddress import IPv4Address
 from itertools import permutations
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from winnow.fabric.checking.paths import Paths
-from winnow.fabric.checking.walk import Arrival, Trail, Walk
+from winnow.fabric.checking.walk import Arrival, Walk
 from winnow.fabric.device import Effects, Forwarding, Rule
 from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
@@ -215,21 +213,11 @@ class _WorstPaths(Paths):
                 self.note_switch(switch)
         super().refresh(past_loops=past_loops)
 
-    def take_renewed(self) -> list[tuple[tuple[str, str, str], Walk]]:
-        """The path of a frame that arrives has the hops of all its flows, since an input on any of
-        them may cut some off.
-        """
-        return [(names, self._widened(walk, names[1])) for names, walk in super().take_renewed()]
-
-    def _widened(self, walk: Walk, addressee: str) -> Walk:
-        if addressee not in walk.reached:
-            return walk
-        trail, rule = walk.reached[addressee]
+    def _all_arrivals(self, walk: Walk, addressee: str) -> Sequence[Arrival]:
+        trail = walk.reached[addressee][0]
         while trail.before:
             trail = trail.before
-        for arrival in self._network.all_arrivals(trail.arrival)[1:]:
-            trail = Trail(arrival, trail)
-        return replace(walk, reached={addressee: (trail, rule)})
+        return self._network.all_arrivals(trail.arrival)
 
 
 class _Router:

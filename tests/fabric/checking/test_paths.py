@@ -1,6 +1,7 @@
 """Incremental checking gives the answers of checking from scratch, for far less work."""
 
 from collections import Counter
+from collections.abc import Iterator
 from itertools import permutations
 from random import Random
 from unittest.mock import patch
@@ -14,6 +15,7 @@ from tests.fabric.rig import EDGE, MACS, SPARE, TOPOLOGY, Rig
 from winnow.fabric.checking import paths
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.checking.paths import Paths
+from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
@@ -47,8 +49,10 @@ def disturb(rig: Rig, random: Random, now_s: float) -> None:
         address = bytes((10, 0, 0, switch, 0, port))
         rig.send(of.port_mod(port, address, choose((0, 0, 0, bit)), 0xFF), switch=switch)
     elif kind < 0.3:
-        buckets = [of.bucket(output(port), port=port) for port in random.sample(ports, 2)]
+        exits = random.sample(ports, 2)
         group_type = choose((of.GROUP_ALL, of.GROUP_SELECT, of.GROUP_FAILOVER))
+        weight = int(group_type == of.GROUP_SELECT and switch != 4)
+        buckets = [of.bucket(output(port), weight=weight, port=port) for port in exits]
         command = choose((0, 0, 1, 1, 2))
         rig.send(of.group_mod(1, group_type, *buckets, command=command), switch=switch)
     else:
@@ -130,32 +134,46 @@ def violated_by_definition(network: Network) -> set[str]:
     for sender, addressee, sent in frames:
         if sender.switch not in live:
             continue
+        for reached, to_controller, ways in flows_of(network, live, sender, sent):
+            if any(host.tenant != sender.tenant for host in reached):
+                violated.add("isolation")
+            if addressee is None:  # only `isolation` judges an ARP frame, as it was really sent
+                break
+            if not networkx.is_directed_acyclic_graph(ways):
+                violated.add("loop")
+            joined = addressee.switch in networkx.node_connected_component(live, sender.switch)
+            arrived = addressee in reached or to_controller
+            if sender.tenant == addressee.tenant and joined and not arrived:
+                violated.add("blackhole")
+    return violated
+
+
+def flows_of(
+    network: Network, live: "networkx.Graph[int]", sender: Host, sent: Frame
+) -> "Iterator[tuple[list[Host], bool, networkx.DiGraph[Arrival]]]":
+    """Where a frame's copies go for each choice of buckets, beginning with that of the hash."""
+    hosts = network.wiring.hosts.values()
+    choices: list[tuple[int, ...]] = [()]  # of a way at each arrival in turn
+    for chosen in choices:
         arrivals = [(sender.switch, sender.port, sent)]
-        ways: networkx.DiGraph[tuple[int, int, Frame]] = networkx.DiGraph()
+        ways: networkx.DiGraph[Arrival] = networkx.DiGraph()
         reached, to_controller = [], False
-        for arrival in arrivals:
+        for at, arrival in enumerate(arrivals):
             switch, in_port, frame = arrival
             forwarding = network.switches[switch].probe(in_port, frame)
+            if at < len(chosen):
+                forwarding = (forwarding, *forwarding.other_ways)[chosen[at]]
+            else:
+                so_far = chosen + (0,) * (at - len(chosen))
+                choices += ((*so_far, 1 + way) for way in range(len(forwarding.other_ways)))
             to_controller |= forwarding.to_controller
             for port, copy in forwarding.exits:
-                reached += [
-                    h for h in wiring.hosts.values() if (h.switch, h.port) == (switch, port)
-                ]
+                reached += [host for host in hosts if (host.switch, host.port) == (switch, port)]
                 if live.has_edge(switch, port):  # a port is numbered after its neighbour
                     ways.add_edge(arrival, (port, switch, copy))
                     if (port, switch, copy) not in arrivals:
                         arrivals.append((port, switch, copy))
-        if any(host.tenant != sender.tenant for host in reached):
-            violated.add("isolation")
-        if addressee is None:  # only `isolation` judges an ARP frame
-            continue
-        if not networkx.is_directed_acyclic_graph(ways):
-            violated.add("loop")
-        joined = addressee.switch in networkx.node_connected_component(live, sender.switch)
-        arrived = addressee in reached or to_controller
-        if sender.tenant == addressee.tenant and joined and not arrived:
-            violated.add("blackhole")
-    return violated
+        yield reached, to_controller, ways
 
 
 @pytest.mark.parametrize("seed", range(5))

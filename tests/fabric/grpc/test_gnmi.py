@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from tests.fabric.grpc.client import Client, Fields, codes, heard
 from tests.fabric.grpc.test_tables import TO_MAC_2
+from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.grpc.gnmi.intent import Intent
 from winnow.fabric.grpc.gnmi.paths import as_proto, parse
 from winnow.fabric.grpc.gnmi.switch import GnmiSwitch
@@ -18,7 +19,7 @@ from winnow.fabric.network import Network
 from winnow.protocols.grpc_calls import GNMI, CallMessage, decode
 from winnow.protocols.grpc_definitions import gnmi
 from winnow.trace.targets.target import Switches
-from winnow.trace.topologies.topology import Link, Topology
+from winnow.trace.topologies.topology import Host, Link, Topology
 
 PROTOCOL = "/network-instances/network-instance[name=default]/protocols/protocol"
 ROUTES = f"{PROTOCOL}[identifier=STATIC][name=static]/static-routes"
@@ -154,6 +155,30 @@ def two_devices() -> Network:
 def set_at_device_1(network: Network, path: str, value: object) -> None:
     body = gnmi.SetRequest(update=[at(path, value)]).SerializeToString()
     network.receive(1, 0, CallMessage("GNMI_SET_REQUEST", 1, body).encode(), 0.0)
+
+
+@pytest.mark.parametrize("good", [1, 2])
+@pytest.mark.parametrize("bad", ["wrong-host", "drop-entry"])
+def test_a_bad_next_hop_among_equal_ones_is_a_blackhole(good: int, bad: str) -> None:
+    hosts = (
+        Host("h1", "02:00:00:00:00:01", "10.0.0.1", 1, 3, "red"),
+        Host("h2", "02:00:00:00:00:02", "10.0.0.2", 1, good, "red"),
+        Host("h3", "02:00:00:00:00:03", "10.0.0.3", 1, 3 - good, "blue"),
+    )
+    topology = Topology((1,), (), hosts)
+    network = Network(topology, 1, Switches(), lambda _, ports, __: GnmiSwitch(ports, int, True))
+    network.connect(1, 0)
+
+    def faults(*next_hops: Fields) -> list[str]:
+        routes = [route("10.0.0.1/32", via(3)), route("10.0.0.2/32", *next_hops)]
+        body = gnmi.SetRequest(replace=routes).SerializeToString()
+        network.receive(1, 0, CallMessage("GNMI_SET_REQUEST", 1, body).encode(), 0.0)
+        violation = Checker(network, ["blackhole"], {}).check()
+        return [each.kind for each in violation.witnesses] if violation else []
+
+    assert faults(via(good)) == []
+    other = via(3 - good) if bad == "wrong-host" else {"config": {"next-hop": "DROP"}}
+    assert faults(via(good), other) == [bad]
 
 
 def test_to_disable_an_interface_takes_the_carrier_from_its_far_end() -> None:

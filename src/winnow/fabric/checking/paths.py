@@ -14,12 +14,14 @@ and have no steps of their own.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.fabric.checking.reachability import Reachability
-from winnow.fabric.checking.walk import Arrival, Ending, Walk, ending_at, walk
+from winnow.fabric.checking.walk import Arrival, Ending, Trail, Walk, ending_at
+from winnow.fabric.checking.ways import walk_every_way
 from winnow.fabric.device import Device
 from winnow.fabric.openflow.fields import DESTINATION_MASK
 from winnow.fabric.switches.pipeline import Forwarding
@@ -148,8 +150,8 @@ class Paths:
                 if not self._reachability.may_overhear(sender, addressee, traffic, leak.host):
                     yield _misdelivery(journey, addressee, leak)
             for name in journey.must_miss:
-                if name in result.reached:
-                    ending = ending_at(self._wiring.hosts[name], "forbidden", *result.reached[name])
+                if way := result.any_way_to(name):
+                    ending = ending_at(self._wiring.hosts[name], "forbidden", *way)
                     yield _misdelivery(journey, name, ending)
 
     def losses(self, blame: Callable[[Walk, str], Ending]) -> Iterator[Misdelivery]:
@@ -159,9 +161,10 @@ class Paths:
         self.refresh(past_loops=True)
         joined = self._wiring.joined_hosts
         for journey, result in self._suspects.items():
-            for name in journey.must_reach if result.loss else ():
-                if name not in result.reached and joined(journey.source.sender, name):
-                    yield _misdelivery(journey, name, blame(result, name))
+            for name in journey.must_reach if result.loss or result.worse else ():
+                worst = result.worst_for(name)
+                if worst.loses(name) and joined(journey.source.sender, name):
+                    yield _misdelivery(journey, name, blame(worst, name))
 
     def left_to_the_controller(self) -> Iterator[tuple[str, str, str]]:
         """Yields the sender, addressee and kind of each frame that must arrive, and will do so only
@@ -177,16 +180,30 @@ class Paths:
 
     def take_renewed(self) -> list[tuple[tuple[str, str, str], Walk]]:
         """The sender, addressee and kind of each frame that must arrive, and whose path may have
-        changed since the last call. Each comes with what now becomes of it.
+        changed since the last call. Each comes with what now becomes of it. If it arrives, its path
+        has the hops of all its flows, since an input on any of them may cut some off.
         """
         self.refresh(past_loops=True)
         renewed, self._renewed = self._renewed, set()
         return [
-            ((journey.source.sender, name, journey.source.traffic), journey.walk)
+            ((journey.source.sender, name, journey.source.traffic), self._widened(walk, name))
             for journey in renewed
-            if journey.walk
+            if (walk := journey.walk)
             for name in journey.must_reach
         ]
+
+    def _widened(self, walk: Walk, addressee: str) -> Walk:
+        walk = walk.worst_for(addressee)
+        if addressee not in walk.reached or not (arrivals := self._all_arrivals(walk, addressee)):
+            return walk
+        trail = Trail(arrivals[0], None)
+        for arrival in arrivals[1:]:
+            trail = Trail(arrival, trail)
+        return replace(walk, reached={addressee: (trail, walk.reached[addressee][1])})
+
+    def _all_arrivals(self, walk: Walk, addressee: str) -> Sequence[Arrival]:
+        """Wherever some flow of a frame that arrives enters a switch. None if it has one way."""
+        return walk.all_arrivals
 
     def refresh(self, *, past_loops: bool) -> None:
         """Works out again the path of each frame that the recent changes to the network may have
@@ -268,7 +285,7 @@ class Paths:
         journey.delivered = delivered
         is_lost = result.loss is not None and delivered < len(journey.must_reach)
         may_leak = bool(result.leaks) or any(map(has_reached, journey.must_miss))
-        if result.loop or may_leak or is_lost:
+        if result.loop or may_leak or is_lost or _may_fail_otherwise(journey, result):
             self._suspects[journey] = result
         else:
             self._suspects.pop(journey, None)
@@ -283,7 +300,7 @@ class Paths:
         """
 
         def probe(arrival: Arrival) -> Forwarding:
-            step = old_steps.pop(arrival, None)
+            step = old_steps.pop(arrival, None) or journey.steps.get(arrival)
             if step is None:
                 switch, in_port, frame = arrival
                 step = _Step(journey, arrival, self._switches[switch].probe(in_port, frame))
@@ -293,7 +310,7 @@ class Paths:
 
         source = journey.source
         sender, addressee = source.sender, journey.addressee
-        result = walk(self._wiring, sender, addressee, source.traffic, probe, past_loops)
+        result = walk_every_way(self._wiring, sender, addressee, source.traffic, probe, past_loops)
         if result.loop is not None and not past_loops:
             self._cut_short.add(journey)
         # However long a path to the addressee alone is, no other host's frames will take it.
@@ -320,6 +337,14 @@ class Paths:
             if not alike:
                 break
         return alike
+
+
+def _may_fail_otherwise(journey: _Journey, result: Walk) -> bool:
+    """Whether a flow that takes another way may be lost, or reach a host that it must not."""
+    return result.has_other_ways and (
+        any(map(result.any_way_to, journey.must_miss))
+        or any(result.worst_for(name).loses(name) for name in journey.must_reach)
+    )
 
 
 def _misdelivery(journey: _Journey, addressee: str, ending: Ending) -> Misdelivery:

@@ -3,9 +3,9 @@ switches' tables. The frame is only imagined: nothing is sent, and no counter ch
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from winnow.fabric.frame import Frame
 from winnow.fabric.openflow.fields import IP_TTL
@@ -97,19 +97,43 @@ class Walk(Struct, gc=False):
     # real frame can then show whether it arrives.
     loss: Ending | None = None
     blamed: dict[int, Ending] = {}  # the answers of blame.py so far, by the addressee's switch
+    # Whether some switch chose by a hash. ways.py then adds what becomes of the other flows.
+    has_other_ways: bool = False
+    reached_by_other_ways: dict[str, tuple[Trail, Rule | None]] | None = None
+    all_arrivals: Sequence[Arrival] = ()
+    worse: "tuple[Walk, ...]" = ()  # flows that lose a host which this one may not
+
+    def loses(self, host: str) -> bool:
+        return self.loss is not None and host not in self.reached
+
+    def worst_for(self, host: str) -> "Walk":
+        """The walk of a flow that is lost on its way to this host, or else this one."""
+        if not self.worse or self.loses(host):
+            return self
+        return next((each for each in self.worse if each.loses(host)), self)
+
+    def any_way_to(self, host: str) -> tuple[Trail, Rule | None] | None:
+        return self.reached.get(host) or (self.reached_by_other_ways or {}).get(host)
 
 
 def walk(
-    wiring: Wiring, sender: str, addressee: str, traffic: str, probe: Probe, past_loops: bool = True
+    wiring: Wiring,
+    sender: str,
+    addressee: str,
+    traffic: str,
+    probe: Probe,
+    past_loops: bool = True,
+    may_cut: bool = True,
 ) -> Walk:
     """Follows a frame from one host to another, asking `probe` what each switch does with it.
 
     Without `past_loops`, it stops at the first loop that it finds. Only the `loop` of the result is
-    then complete, which is all that is needed to report that invariant.
+    then complete, which is all that is needed to report that invariant. For `may_cut`, see
+    `_TtlStorm`.
     """
     frame = wiring.frame_between(sender, addressee, traffic)
     is_routed = wiring.is_routed(sender, addressee, traffic)
-    return walk_frame(wiring, sender, frame, probe, is_routed, past_loops)
+    return walk_frame(wiring, sender, frame, probe, is_routed, past_loops, may_cut)
 
 
 def walk_frame(
@@ -119,11 +143,12 @@ def walk_frame(
     probe: Probe,
     is_routed: bool = False,
     past_loops: bool = True,
+    may_cut: bool = True,
 ) -> Walk:
     result, host = Walk(), wiring.hosts[sender]
     if wiring.is_attached(host):
-        walker = _Walker(wiring, host, is_routed, result)
-        walker.run(Trail((host.switch, host.port, frame), None), probe, past_loops)
+        walker = Walker(wiring, host, is_routed, result)
+        walker.run(Trail((host.switch, host.port, frame), None), probe, past_loops, may_cut)
     if result.dead_ends and not result.to_controller:
         result.loss = min(result.dead_ends, key=lambda each: RANK[each.kind])
     return result
@@ -186,7 +211,7 @@ class _TtlStorm:
         return bool(pending)
 
 
-class _Walker(Struct, gc=False):
+class Walker(Struct, gc=False):
     """Searches the copies of one frame depth first. Two copies that enter the same port are no
     loop. A copy that enters a port which is already on its own path, with the same headers, is one.
     """
@@ -194,9 +219,9 @@ class _Walker(Struct, gc=False):
     wiring: Wiring
     sender: Host
     is_routed: bool
-    result: Walk
+    result: Walk = field(default_factory=Walk)
 
-    def run(self, start: Trail, probe: Probe, past_loops: bool, may_cut: bool = True) -> None:
+    def run(self, start: Trail, probe: Probe, past_loops: bool, may_cut: bool) -> None:
         was_ttl_set = False
         budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self.wiring.link_count
         depth_of: dict[Arrival, int] = {}
@@ -225,13 +250,15 @@ class _Walker(Struct, gc=False):
             forwarding = probe(arrival)
             self.result.to_controller |= forwarding.to_controller
             was_ttl_set |= forwarding.sets_ttl
+            if forwarding.other_ways:
+                self.result.has_other_ways = True
             if forwarding.dropped:
                 rule = None if forwarding.dropped == "no-entry" else forwarding.rule
                 self._drop(forwarding.dropped, trail, rule)
             elif forwarding.to_controller and not forwarding.exits:
                 self._drop("not-passed-on", trail, forwarding.rule)
             for port, frame in forwarding.exits:
-                if (onward := self._leave(trail, port, frame, forwarding.rule)) is not None:
+                if (onward := self.leave(trail, port, frame, forwarding.rule)) is not None:
                     copy = (Trail(onward, trail), depth + 1, forwarding.rule)
                     if not (storm and storm.puts_off(copy)):
                         pending.append(copy)
@@ -245,7 +272,7 @@ class _Walker(Struct, gc=False):
         if storm and was_ttl_set and self.result.loop is None:
             self.run(start, probe, past_loops=False, may_cut=False)
 
-    def _leave(self, trail: Trail, port: int, frame: Frame, rule: Rule | None) -> Arrival | None:
+    def leave(self, trail: Trail, port: int, frame: Frame, rule: Rule | None) -> Arrival | None:
         """Sends a copy of the frame that is being followed out of a port.
 
         Returns where it arrives if that is another switch. Otherwise it notes that the copy reached

@@ -1,7 +1,7 @@
 """A switch's groups: how a GROUP_MOD changes them, and which of a group's buckets a frame takes."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 from struct import Struct as Layout
 from zlib import crc32
@@ -99,18 +99,19 @@ class Groups:
         named = [each for each in self.by_id if group_id in (each, wire.GROUP_ALL)]
         return {self.by_id.pop(each).id for each in named}
 
-    def buckets_for(self, group: Group, headers: int) -> tuple[Bucket, ...]:
+    def buckets_for(self, group: Group) -> Sequence[Bucket]:
+        """Those that get a copy, or for a select group those of which one does."""
         if not group.watches:
             return group.buckets
         known: dict[int, bool] = {}
         live = [bucket for bucket in group.buckets if self._bucket_is_live(bucket, known, 0)]
-        live = [bucket for bucket in live if bucket.weight or group.type == FAST_FAILOVER]
-        if group.type == FAST_FAILOVER or len(live) < 2:
-            return tuple(live[:1])
-        # A select group chooses by a hash of the headers, so one flow takes one path in every run.
-        weights = [bucket.weight for bucket in live]
+        return live[:1] if group.type == FAST_FAILOVER else [it for it in live if it.weight]
+
+    def hashed_to(self, buckets: Sequence[Bucket], headers: int) -> int:
+        """The place of the bucket that a select group gives a flow to, the same in every run."""
+        weights = [bucket.weight for bucket in buckets]
         ticket = crc32(b"%x:%x" % (self._switch, headers)) % sum(weights)
-        return (live[bisect_right(list(accumulate(weights)), ticket)],)
+        return bisect_right(list(accumulate(weights)), ticket)
 
     def _bucket_is_live(self, bucket: Bucket, known: dict[int, bool], depth: int) -> bool:
         if bucket.watch_port == PORT_ANY:

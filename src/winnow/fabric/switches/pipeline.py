@@ -5,7 +5,7 @@ and metered, and its copies leave the switch. An imagined frame, which the invar
 out where traffic would go, changes nothing.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from struct import Struct as Layout
 
 from msgspec import Struct, field
@@ -16,12 +16,14 @@ from winnow.fabric.openflow.actions import Action, as_action_set
 from winnow.fabric.openflow.fields import IP_TTL, METADATA
 from winnow.fabric.switches import ports
 from winnow.fabric.switches.datapath import Datapath
-from winnow.fabric.switches.groups import MAX_CHAIN, SELECT
+from winnow.fabric.switches.groups import MAX_CHAIN, SELECT, Bucket
 from winnow.fabric.switches.meters import METER_CONTROLLER
 from winnow.fabric.switches.tables import Rule
 
 PACKET_IN = Layout("!IHBBQ")
 NO_MATCH, BY_ACTION, INVALID_TTL = range(3)  # the reasons for a packet-in
+# Past so many ways through one switch, each bucket is still tried, but no more combinations are.
+_MOST_COMBINATIONS = 64
 
 
 class Forwarding(Struct, gc=False):
@@ -38,6 +40,35 @@ class Forwarding(Struct, gc=False):
     # even if it matched the same entries.
     hashes_or_readdresses: bool = False
     sets_ttl: bool = False
+    # What it does with such a frame if its flow hashes to other buckets or next hops.
+    other_ways: "tuple[Forwarding, ...]" = ()
+
+
+class _Pick(Struct, frozen=True, gc=False):
+    """The bucket that a frame has taken in a select group, by its place among the live ones."""
+
+    group: int
+    taken: int
+    live: int
+
+
+def forwarding_of(switch: Datapath, in_port: int, frame: Frame) -> Forwarding:
+    """What a switch would do with an imagined frame, whichever buckets its flow hashes to."""
+    first = Passage(switch, in_port, None)
+    result = first.enter(frame)
+    if not first.picks:
+        return result
+    passages, tried = [(first, 0)], set(first.picks)
+    for passage, imposed in passages:
+        for at, pick in enumerate(passage.picks[imposed:], imposed):
+            for other in (_Pick(pick.group, it, pick.live) for it in range(pick.live)):
+                if other != pick and (other not in tried or len(passages) < _MOST_COMBINATIONS):
+                    varied = Passage(switch, in_port, None, picks=(*passage.picks[:at], other))
+                    varied.enter(frame)
+                    passages.append((varied, at + 1))
+                    tried.update(varied.picks)
+    result.other_ways = tuple(passage.result for passage, _ in passages[1:])
+    return result
 
 
 class Passage(Struct, gc=False):
@@ -50,6 +81,7 @@ class Passage(Struct, gc=False):
     metadata: int = 0
     cookie: int = wire.ALL_ONES_64  # for a packet-in: that of the entry whose actions are running
     actions_left: int = 10_000  # a limit, because chained groups can multiply a frame without end
+    picks: tuple[_Pick, ...] = ()  # any that it is given at first stand in for the hash
 
     def enter(self, frame: Frame) -> Forwarding:
         """Handles a frame that arrives over a link or from a host, starting at table 0."""
@@ -201,8 +233,9 @@ class Passage(Struct, gc=False):
             self.result.dropped = "switch-limit"
             return
         group = self.switch.groups.by_id[group_id]
-        buckets = self.switch.groups.buckets_for(group, frame.headers)
-        self.result.hashes_or_readdresses |= group.type == SELECT
+        buckets = self.switch.groups.buckets_for(group)
+        if group.type == SELECT and len(buckets) > 1:
+            buckets = (buckets[self._pick(group_id, buckets, frame)],)
         self.actions_left -= len(group.buckets)
         if self.size_bytes is not None:
             for counted in (group, *buckets):
@@ -211,3 +244,13 @@ class Passage(Struct, gc=False):
             self.result.dropped = "dead-group"
         for bucket in buckets:
             self.apply(bucket.actions, frame, depth + 1)
+
+    def _pick(self, group_id: int, buckets: Sequence[Bucket], frame: Frame) -> int:
+        self.result.hashes_or_readdresses = True
+        if self.size_bytes is None:
+            for pick in self.picks:
+                if pick.group == group_id:
+                    return pick.taken
+        taken = self.switch.groups.hashed_to(buckets, frame.headers)
+        self.picks += (_Pick(group_id, taken, len(buckets)),)
+        return taken

@@ -15,7 +15,7 @@ from winnow.fabric.switches import channels
 from winnow.fabric.switches.commands import COMMANDS
 from winnow.fabric.switches.datapath import Datapath, Effects
 from winnow.fabric.switches.multipart import answer_multipart
-from winnow.fabric.switches.pipeline import Forwarding, Passage
+from winnow.fabric.switches.pipeline import Forwarding, Passage, forwarding_of
 from winnow.fabric.switches.ports import PORT_ADDED, PORT_MODIFIED, Port
 from winnow.fabric.switches.tables import DELETE, REMOVED_HARD, Rule
 from winnow.protocols.openflow import type_name
@@ -82,7 +82,7 @@ class Switch(Datapath):
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
         """Says what the switch would do with a frame, and leaves counters and timeouts alone."""
-        return Passage(self, in_port, None).enter(frame)
+        return forwarding_of(self, in_port, frame)
 
     def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
         return self.tables.tell_apart(lookups, destinations)

@@ -15,6 +15,7 @@ from winnow.fabric.grpc.gnmi.model import INTERFACES_AND_ROUTES, port_named
 from winnow.fabric.grpc.gnmi.paths import Leaves, Path, Value
 from winnow.fabric.grpc.switch import GrpcSwitch
 from winnow.fabric.openflow.fields import IPV4_DST, IPV4_SRC
+from winnow.fabric.openflow.match import Match
 from winnow.fabric.routing import KernelRoute
 from winnow.fabric.switches.tables import FlowEntry, Tables
 
@@ -30,6 +31,7 @@ class GnmiSwitch(GrpcSwitch):
     schema = INTERFACES_AND_ROUTES
     _routes: frozenset[KernelRoute] = frozenset()
     _tables = Tables(1, 0)
+    _next_hops: dict[Match, tuple[int, ...]]  # of each entry of the table
 
     @property
     def tables(self) -> Tables:
@@ -42,23 +44,31 @@ class GnmiSwitch(GrpcSwitch):
         if not IPV4_DST.exists_in(headers):
             return Forwarding(dropped="no-entry")
         entry = self._tables.by_id[0].lookup(headers)
-        result = Forwarding(rule=entry.rule if entry else None, lookups=[(0, headers)])
-        if not (ports := entry.rule.instructions.out_ports if entry else ()):
-            result.dropped = "drop-entry" if entry else "no-entry"
-        else:
-            flow = IPV4_SRC.read(headers) << 32 | IPV4_DST.read(headers)
-            port = ports[crc32(flow.to_bytes(8)) % len(ports)]
-            result.exits = [(port, frame)]
-            result.hashes_or_readdresses = len(ports) > 1
+        if not entry:
+            return Forwarding(dropped="no-entry", lookups=[(0, headers)])
+        ways = [
+            Forwarding([(port, frame)], rule=entry.rule)
+            if port != _DISCARD
+            else Forwarding(dropped="drop-entry", rule=entry.rule)
+            for port in self._next_hops[entry.rule.match]
+        ]
+        flow = IPV4_SRC.read(headers) << 32 | IPV4_DST.read(headers)
+        result = ways.pop(crc32(flow.to_bytes(8)) % len(ways))
+        result.lookups, result.other_ways = [(0, headers)], tuple(ways)
+        result.hashes_or_readdresses = result.floods_or_groups = bool(ways)
         return result
 
     def _configure(self, config: Leaves) -> None:
         super()._configure(config)
         if (routes := self._live_routes()) != self._routes:
             self._routes, self._tables = routes, Tables(1, len(routes))
+            self._next_hops = {}
             self._effects.edited_otherwise = True
             for route in sorted(routes):
-                self._tables.by_id[0].put(FlowEntry(route.as_rule(), 0, 0, 0, 0, 0.0, 0.0))
+                ports = tuple(port for port in route.ports if port != _DISCARD)
+                rule = route._replace(ports=ports).as_rule()
+                self._next_hops[rule.match] = route.ports
+                self._tables.by_id[0].put(FlowEntry(rule, 0, 0, 0, 0, 0.0, 0.0))
 
     def _live_routes(self) -> frozenset[KernelRoute]:
         next_hops: dict[Path, dict[str, Value]] = defaultdict(dict)
@@ -75,7 +85,7 @@ class GnmiSwitch(GrpcSwitch):
         routes = []
         for prefix, hops in usable.items():
             network, best = ip_network(prefix), min(hops)[:2]
-            ports = tuple(sorted({each[2] for each in hops if each[:2] == best} - {_DISCARD}))
+            ports = tuple(sorted({each[2] for each in hops if each[:2] == best}))
             routes.append(KernelRoute(int(network.network_address), network.prefixlen, 0, ports))
         return frozenset(routes)
 
