@@ -741,9 +741,10 @@ def _uses(cipher: str) -> str:
     return f"{_AT_MOST_1_2}; context.set_ciphers('{cipher}')"
 
 
-def _signs_with(*algorithms: str) -> str:
+def _signs_with(*algorithms: str, whose: str = "") -> str:
     """By OpenSSL's own settings, which a context reads as it is made."""
-    settings = "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nSignatureAlgorithms="
+    settings = "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\n"
+    settings += f"{whose}SignatureAlgorithms="
     return (
         f"open(name := f'{{os.getpid()}}.cnf', 'w').write({settings + ':'.join(algorithms)!r}); "
         "__import__('ctypes').CDLL(ssl._ssl.__file__).CONF_modules_load_file(name.encode(), 0, 0); "
@@ -801,6 +802,36 @@ def test_a_caller_over_tls_gets_the_callees_own_choice_or_refusal(
             shake(context, dial(), False)
     """
     assert seen_over_tls(tmp_path, code, may_warn=agreed == "refused") == [agreed, agreed]
+
+
+@pytest.mark.parametrize("version", ["pass", _AT_MOST_1_2], ids=["TLS 1.3", "TLS 1.2"])
+@pytest.mark.parametrize(
+    ("signs_with", "outcome"),
+    [(("ECDSA+SHA384",), "refused"), (("ECDSA+SHA384", "ECDSA+SHA256"), "True")],
+    ids=["none in common", "its second choice"],
+)
+def test_a_caller_over_tls_must_sign_with_an_algorithm_that_the_callee_takes(
+    tmp_path: Path, version: str, signs_with: tuple[str, ...], outcome: str
+) -> None:
+    code = f"""
+        def answer():
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            {_signs_with("ECDSA+SHA256", whose="Client")}
+            context.load_verify_locations(os.environ["CERT"].replace("tls_cert", "tls_ca"))
+            context.verify_mode = ssl.CERT_REQUIRED
+            try:
+                saw(bool(context.wrap_socket(listen().accept()[0], True).getpeercert()))
+            except ssl.SSLError:
+                saw("refused")
+
+        def call():
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            {_signs_with(*signs_with, whose="Client")}
+            {version}
+            with __import__("contextlib").suppress(OSError), context.wrap_socket(dial()):
+                time.sleep(1e6)
+    """
+    assert seen_over_tls(tmp_path, code, may_warn=outcome == "refused") == [outcome]
 
 
 def test_only_the_callee_judges_whether_a_callers_certificate_is_valid(

@@ -3,6 +3,7 @@
     caller                   Winnow                    callee
       ── its offers ──────────>  ── the same offers ────>     name, versions, ciphers, protocols
       <── the same choice ─────  <── its choice ─────────     or its refusal
+      <── the same request ────  <── its request ────────     for a certificate, and how to sign
       ── a certificate, or none >  ── the same ─────────>
 
 So Winnow's handshake with the callee waits in its middle, until the caller's has ended. If Winnow
@@ -21,7 +22,7 @@ from winnow.protocols import tls_hellos
 from winnow.protocols.tls_hellos import TLS_1_3, first_record, read_client_hello, read_server_hello
 from winnow.testbed.system.poller import Wire
 from winnow.testbed.wire.tls import OnError, TlsIdentity, TlsWire
-from winnow.testbed.wire.tls_signatures import offer_only
+from winnow.testbed.wire.tls_signatures import CertificateRequests, ask_only_for, offer_only
 
 _AT_ANY_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME
 _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----([^-]*)")
@@ -51,7 +52,7 @@ class Interception:
         on_unlike: Callable[[str], None],
     ) -> None:
         self._caller, self._callee, self._on_error = caller, callee, on_error
-        self.on_unlike = on_unlike
+        self.on_unlike, self.requests = on_unlike, CertificateRequests()
         self.as_caller, self.as_callee = cache(self._callers_context), cache(self._callees_context)
 
     def _callers_context(
@@ -69,10 +70,15 @@ class Interception:
             context.set_ecdh_curve(curves[0])
         if not offer_only(context, offers.signatures):
             self.on_unlike("Winnow cannot offer just the caller's signature algorithms")
+        self.requests.watch(context)
         return context
 
-    def _callees_context(self, version: int, protocol: str) -> ssl.SSLContext:
+    def _callees_context(
+        self, version: int, protocol: str, signatures: tuple[int, ...]
+    ) -> ssl.SSLContext:
         context = self._callee.context()
+        if signatures and not ask_only_for(context, signatures):
+            self.on_unlike("Winnow cannot ask for just the callee's signature algorithms")
         _limit(context, (version,), (protocol,) if protocol else ())
         context.num_tickets = 0  # unread, they would turn a caller's close into a reset
         context.verify_mode = ssl.CERT_OPTIONAL
@@ -152,6 +158,10 @@ class _Handshakes:
                     choice.group and choice.group not in self._offers.groups
                 ):
                     self._interception.on_unlike(_NOT_OFFERED)
+                if CertificateRequests.can_be_seen() and not choice.asks_to_retry:
+                    to_callee.is_muted, to_callee.on_held = True, self._await_any_request
+                    self._await_any_request(to_callee.held)
+                    return
                 if choice.version != TLS_1_3 or not (
                     choice.asks_to_retry or self._offers.protocols
                 ):
@@ -170,16 +180,28 @@ class _Handshakes:
                 self._to_caller.write_unencrypted(record)
                 to_callee.release()
 
-    def _pass_on_the_choice(self, protocol: str) -> None:
+    def _await_any_request(self, held: bytes) -> None:
+        """Reads the callee's answer until Winnow would have to show a certificate or to reply."""
+        to_callee, requests = self._to_callee, self._interception.requests
+        requests.stops, requests.latest = True, ()
+        try:
+            to_callee.read_held(len(held))
+        finally:
+            requests.stops = False
+        if to_callee.is_open and (requests.latest or to_callee.muted_bytes):
+            self._pass_on_the_choice(to_callee.tls.selected_alpn_protocol() or "", requests.latest)
+
+    def _pass_on_the_choice(self, protocol: str, signatures: tuple[int, ...] = ()) -> None:
         self._to_callee.on_held = None
         self._to_caller.on_handshake = self._pass_on_the_certificate
-        self._to_caller.prepare(self._interception.as_callee(self._version, protocol)).release()
+        context = self._interception.as_callee(self._version, protocol, signatures)
+        self._to_caller.prepare(context).release()
 
     def _pass_on_the_certificate(self) -> None:
         to_callee = self._to_callee
         if not self._to_caller.tls.getpeercert(binary_form=True):
             # A callee that sends its whole answer in one record leaves no place to wait at.
-            if to_callee.muted_bytes > _LAST_FLIGHT_BYTES:
+            if to_callee.muted_bytes > _LAST_FLIGHT_BYTES and not CertificateRequests.can_be_seen():
                 self._interception.on_unlike("Winnow had a certificate where the caller had none")
             to_callee.tls.context = self._interception.as_caller(self._offers, False)
         to_callee.release()

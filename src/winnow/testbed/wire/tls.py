@@ -167,7 +167,9 @@ class TlsWire(Wire):
         except ssl.SSLZeroReturnError:
             self.may_be_cut_short = False
         except ssl.SSLError as error:
-            self._on_error(error)
+            has_ended = error.errno != ssl.SSL_ERROR_WANT_X509_LOOKUP  # see `CertificateRequests`
+            if has_ended:
+                self._on_error(error)
         self._encrypt()
         if clear:
             self._on_clear_data(clear)

@@ -1,11 +1,11 @@
-"""Sets the signature algorithms that a client of TLS offers. Python's `ssl` has no call for that
-before 3.15, so this asks the OpenSSL which it has loaded.
+"""Reads and sets the signature algorithms that the ends of TLS take. Python's `ssl` has no calls
+for that before 3.15, so this asks the OpenSSL which it has loaded.
 """
 
 import ctypes
 import ssl
 import sys
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from functools import cache
 from importlib import import_module
 
@@ -29,6 +29,8 @@ _NAMES = {  # of RFC 8446, 4.2.3
     0x0203: "ECDSA+SHA1",
 }
 _USUAL = {0x0403, 0x0804, 0x0401}  # a server with a common key chooses one of these
+_OnRequest = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p)
+_GO_ON, _STOP = 1, -1
 
 
 def offer_only(context: ssl.SSLContext, signatures: Sequence[int]) -> bool:
@@ -41,17 +43,56 @@ def offer_only(context: ssl.SSLContext, signatures: Sequence[int]) -> bool:
     return is_set or _USUAL.issubset(signatures)
 
 
+def ask_only_for(context: ssl.SSLContext, signatures: Sequence[int]) -> bool:
+    """Has a server take a client's certificate only with these. Returns whether it can."""
+    known = [each for each in dict.fromkeys(signatures) if each in _NAMES]
+    return _set(context, _SET_FOR_OWN_CERTIFICATE, known)
+
+
+class CertificateRequests:
+    """Stops a client's handshake where it is asked for its certificate, and notes the algorithms
+    that the server would take. The handshake goes on once it is resumed with `stops` unset.
+    """
+
+    def __init__(self) -> None:
+        self.stops = False
+        self.latest: tuple[int, ...] = ()
+        self._callback = _OnRequest(self._note)
+
+    @staticmethod
+    def can_be_seen() -> bool:
+        return _openssl() is not None
+
+    def watch(self, context: ssl.SSLContext) -> None:
+        if openssl := _openssl():
+            openssl.SSL_CTX_set_cert_cb(_pointer_of(context), self._callback, None)
+
+    def _note(self, connection: int, _argument: object) -> int:
+        if not (self.stops and (openssl := _openssl())):
+            return _GO_ON
+        low, high, found = ctypes.c_ubyte(), ctypes.c_ubyte(), list[int]()
+        answers = None, None, None, ctypes.byref(low), ctypes.byref(high)
+        while openssl.SSL_get_sigalgs(ctypes.c_void_p(connection), len(found), *answers):
+            found.append(high.value << 8 | low.value)
+        self.latest = tuple(found)
+        return _STOP
+
+
+def _pointer_of(context: ssl.SSLContext) -> ctypes.c_void_p:
+    """CPython's object begins with its pointer to OpenSSL's, after the header of all objects."""
+    return ctypes.c_void_p.from_address(id(context) + object.__basicsize__)
+
+
 def _set(context: ssl.SSLContext, command: int, signatures: Collection[int]) -> bool:
-    if not (signatures and (control := _control())):
+    if not (signatures and (openssl := _openssl())):
         return False
-    # CPython's object begins with its pointer to OpenSSL's, after the header of all objects.
-    openssls = ctypes.c_void_p.from_address(id(context) + object.__basicsize__)
     names = ":".join(_NAMES[each] for each in signatures).encode()
-    return bool(control(openssls, command, ctypes.c_long(0), names))
+    return bool(openssl.SSL_CTX_ctrl(_pointer_of(context), command, ctypes.c_long(0), names))
 
 
 @cache
-def _control() -> Callable[..., int] | None:
+def _openssl() -> ctypes.PyDLL | None:
     """None if this Python has linked OpenSSL into itself, and hides its functions."""
     library = ctypes.PyDLL(getattr(import_module("_ssl"), "__file__", None))
-    return getattr(library, "SSL_CTX_ctrl", None) if sys.implementation.name == "cpython" else None
+    is_usable = sys.implementation.name == "cpython" and hasattr(library, "SSL_CTX_ctrl")
+    return library if is_usable else None
