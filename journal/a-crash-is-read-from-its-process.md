@@ -22,7 +22,7 @@ The tracer holds the dying thread, and starts `unwinder.py`, which calls libdw t
 **Cost.** A debugger can no longer attach from outside to a run in real time, unless `WINNOW_UNWATCHED=1` is set. The kernel wakes a traced thread even for a signal that it ignores, so a socket's timeout ended with EINTR, and a test of a correct controller failed. Such a call is now begun again once, with the ignored signals blocked, so it can end late by up to its timeout.
 
 That would make the timers of an event loop late, so a timed `epoll_wait` needs to know when it began. The watcher could learn that only by stopping every call, or by a filter, which it must not have. So the preloaded library notes the time, and waits for the rest when the watcher tells it that the signal was an ignored one.
-It leaves `epoll_pwait` alone, whose caller counts on seeing each handled signal, and it cannot reach a static program. Both keep their EINTR, as after a pause.
+The caller of `epoll_pwait` counts on seeing each handled signal, so that call was left alone at first. Now the watcher gives the EINTR back if a handled signal comes with the ignored one, in either order. The library does not wrap `epoll_pwait2`, and cannot reach a static program. Both keep their EINTR, as after a pause.
 
 ## What names a crash
 
@@ -69,7 +69,19 @@ A controller that exited with a status, and was restarted by its wrapper, passed
 The tracer holds such a child at its exit until Winnow has read its output. Otherwise the wrapper's "restarting" would race with Winnow's kill, and the crash would have other last words each time. At first the child was never let go, so a wrapper that prints the stack and exits lost its say, and two crashes became one. It now has 1.2 s of rest to exit, and its words and status then count as before. It knows the child by a mark in `RLIMIT_LOCKS`, which Linux ignores, since Winnow has no channel to a watcher.
 An exit with 0 is a recycling, and so is one that may have been asked for. At first only a delivered SIGTERM counted as asking, and an independent check had three correct controllers blamed: one reloaded on SIGHUP, one on SIGUSR2, and one took SIGTERM by `sigwait`. Now any such signal counts, and so does a status that names one, and any input's command for a `grace`. A controller that exits with 1 on purpose when it loses its lease is now blamed under a supervisor, as it always was without one.
 
-Still unseen: an exit with 0; a daemon with no named port, such as `ospfd` under `watchfrr`; and an exit before Winnow has looked, as in the first start, where a wrapper may rightly try again. A controller that exits at every first connection gives a crash, a failed start or no verdict by its timing. It passed in none of 12 cases, with and without a supervisor (`tests/testbed/processes/test_servers.py`).
+That was a false blame which 984b4db8 did not have, and it is gone. An exit for a restart can have any status and any message: Kubernetes' controllers log a fatal error and exit with 1 when they lose their lease. So no list of statuses or of words tells it from a failure.
+
+| The exit of a server whose supervisor lives on | Why it lost or won |
+|---|---|
+| is a crash unless its status is 0 | It blames a correct controller |
+| is a crash if its status is 1, or its last line is marked as an error | It still blames the lost lease. Not built |
+| never counts, as at 984b4db8 | It passes a controller that fails at every input |
+| **is a crash after an uncaught exception or a `crash_name`, and otherwise leaves no verdict** | It gives no wrong answer. The supervisor restarts the child, so the other invariants can still fail the build |
+
+The price is that a plain `exit(1)` under a supervisor is no longer a failure to minimize, until its last words are declared as a `crash_name`. A correct controller passes once its status is among `restart_statuses`, and an uncaught exception counts even then. A replay counts any exit that is like the recorded one, so stored traces come back. The tests that ended with `sys.exit` now raise an exception, and eight new cases have the exits.
+An exit with 0 is now seen too. It is a crash with a `crash_name`, leaves no verdict after a traceback, and is otherwise warned of. To give it no verdict would cost every recycled worker its pass.
+
+Still unseen: a daemon with no named port, such as `ospfd` under `watchfrr`; and an exit before Winnow has looked, as in the first start, where a wrapper may rightly try again. A controller that exits at every first connection gives a crash, a failed start or no verdict by its timing. It passed in none of 12 cases, with and without a supervisor (`tests/testbed/processes/test_servers.py`).
 
 ## The check of a fix
 
@@ -92,9 +104,22 @@ To give the run a `/dev/log` of its own would let Winnow read those lines, but a
 | An unfixed build was called fixed if its child's handler exited with 0, and a child's fault passed if its handler raised SIGKILL, or if it was Go's | Each now counts |
 | So was a build that had only put its deliberate exit under a supervisor | On another build, a child's failing exit counts if it has the recorded message |
 | Two bugs were one if C++'s templates, or a stripped static C library, filled the top three frames | The first are skipped. Of the second, eight more frames count |
-| Two segfaults by ctypes are one without `faulthandler` | Left. Their stacks are equal, and to switch it on would change every abort's log |
+| Two segfaults by ctypes are one without `faulthandler` | See [below](#pythons-own-frames) |
 | A helper that dies of SIGILL on purpose keeps a controller from starting | See [below](#feature-tests) |
 | A fault during `controller-stop` passes with a warning | Left, as an exit then has never counted |
+
+## Python's own frames
+
+Two segfaults by ctypes have the same stack in C.
+
+| Option | Why it lost or won |
+|---|---|
+| Set `PYTHONFAULTHANDLER=1` | Each abort's log would end with a stack, and no longer with the complaint by which a stored trace knows it. Not built |
+| Read the interpreter's frames from its memory | That takes a table of offsets for each version before 3.13. Not built |
+| Enable `faulthandler` on a file that is kept open | Forks would share it, and a daemon closes it. Not built |
+| **Enable it on the highest descriptor, and put a file in memory there once the fault has come** | The log and the descriptors stay as they were. The unwinder reads the file |
+
+The preloaded library does that as Python begins to run its program, and only if no handler of faults is set, since a JVM's or a sanitizer's must stay. A static or an embedded Python is not reached.
 
 ## Feature tests
 

@@ -15,6 +15,7 @@ from tests.testbed.verdict.test_logged_violations import judged
 from winnow.replay.driver import Replayer
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.crash import crash_violation
+from winnow.testbed.processes.output import with_line_buffers
 from winnow.testbed.processes.process import Process
 from winnow.testbed.system.deaths import UNWATCHED_VARIABLE
 from winnow.testbed.system.poller import Poller
@@ -96,6 +97,7 @@ def reroute(): ctypes.string_at(0)
 def expire(): ctypes.string_at(0)
 globals()[sys.argv[1]]()
 """
+IN_A_THREAD = "import threading; threading.Thread(target=globals()[sys.argv[1]]).start()"
 Crash = Callable[..., Violation]
 
 
@@ -118,13 +120,23 @@ def crash(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Crash]:
 
         def run(*command: object) -> Violation:
             words = [*map(str, command)]
-            process = Process(words, {}, tmp_path, poller, clock, is_targets=True, may_watch=True)
+            process = Process(
+                words,
+                {},
+                tmp_path,
+                poller,
+                clock,
+                flushes_lines=True,
+                is_targets=True,
+                may_watch=True,
+            )
             process.ends_with_any_death = True
             while process.exit_status is None:
                 poller.serve(poller.wait(1))
                 process.see_deaths_out()
             process.end()
-            return crash_violation(0, process.exit_status, [*process.log], stack=process.stack)
+            status, stack, _, pythons = process.death
+            return crash_violation(0, status, [*process.log], stack=stack, pythons_stack=pythons)
 
         yield run
 
@@ -214,13 +226,50 @@ def test_the_templates_of_cpps_library_do_not_name_a_crash(
     assert text_of(crash(tmp_path / "toy")).endswith("(in main)")
 
 
-def test_a_segfault_of_python_is_known_by_the_function_that_faulthandler_prints(
-    crash: Crash,
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("-c", PYTHON),
+        ("-X", "faulthandler", "-c", PYTHON),
+        ("-c", f"import faulthandler; faulthandler.enable(){PYTHON}"),
+        (
+            "-c",
+            f"import os; os.closerange(3, 1 << 16)\nif os.fork(): os.read(os.pipe()[0], 1){PYTHON}",
+        ),
+        ("-c", PYTHON.replace("globals()[sys.argv[1]]()", IN_A_THREAD)),
+    ],
+    ids=["as it is", "with faulthandler", "which it enables itself", "in a daemon", "in a thread"],
+)
+def test_a_segfault_of_python_is_known_by_its_own_function(
+    crash: Crash, words: tuple[str, ...]
 ) -> None:
-    python = sys.executable, "-X", "faulthandler", "-c", PYTHON
+    python = sys.executable, *words
     recorded = crash(*python, "reroute")
     assert same_violation(recorded, crash(*python, "reroute"))
     assert not same_violation(recorded, crash(*python, "expire"))
+
+
+@pytest.mark.parametrize("fault", ["import ctypes; ctypes.string_at(0)", "import os; os.abort()"])
+def test_to_read_pythons_stack_adds_nothing_to_its_log(fault: str) -> None:
+    command = [sys.executable, "-c", fault]
+    ended = subprocess.run(command, env=with_line_buffers({}), capture_output=True, check=False)
+    assert ended.returncode < 0 and not ended.stdout + ended.stderr
+
+
+@pytest.mark.parametrize("has_a_stack", [True, False])
+def test_a_stored_segfault_of_python_that_names_no_function_comes_back(
+    crash: Crash, has_a_stack: bool
+) -> None:
+    seen = crash(sys.executable, "-c", PYTHON, "reroute")
+    words = seen.witnesses[0].last_words
+    assert words
+    stored = crash_violation(0, -11, [], stack=words.stack)
+    if not has_a_stack:
+        (witness,) = crash_violation(0, -11, []).witnesses
+        assert witness.last_words
+        witness = replace(witness, last_words=replace(witness.last_words, stack=None))
+        stored = Violation("crash", (witness,))
+    assert same_violation(stored, seen)
 
 
 def test_a_signal_from_outside_has_no_place(crash: Crash) -> None:

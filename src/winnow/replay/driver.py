@@ -123,13 +123,14 @@ class Replayer:
                 f"the trace was recorded with {recorded.replicas} replicas, and the target has "
                 f"{target.replicas}; give a target with as many"
             )
+        if trace.summary.violation and trace.summary.violation.invariant == "crash":
+            options = replace(options, recorded_crash=trace.summary.violation)
         if target and target != recorded:
             # If an input's command fails only on this build, that must not pass for a fix.
             failed = frozenset(trace.summary.failed_inputs)
             failures = RecordedFailures(failed, trace.summary.warnings)
             options = replace(options, may_fail=failures)
-            if trace.summary.violation and trace.summary.violation.invariant == "crash":
-                options = replace(options, sought_crash=trace.summary.violation)
+            options = replace(options, sought_crash=options.recorded_crash)
         self._trace = trace
         self._target = target or recorded
         self._must_upgrade = bool(self._target.upgrade_from) and self._target is not recorded

@@ -36,6 +36,7 @@ from winnow.testbed.processes.member import OVER_ITS_LIKE, Member, Surroundings
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.processes.node_root import private_places
 from winnow.testbed.processes.process import Process
+from winnow.testbed.processes.servers import meaning_of_exit
 from winnow.testbed.processes.supervisor import Supervisor
 from winnow.testbed.processes.tracebacks import TracebackWatch
 from winnow.testbed.processes.workspace import Workspace
@@ -208,6 +209,7 @@ class Deployment:
             self._note_exit,
             self._is_sought,
             self._has_come_up,
+            self._judge_server,
         )
         patience_s = min(2 * target.check.grace_s, target.check.startup_s / 2)
         self.proxy = Proxy(wiring, self.machines, self.exchange, self._has_come_up, patience_s)
@@ -336,7 +338,14 @@ class Deployment:
         name = member.id.name if self.target.processes else ""
         stale_lines = len(log) - member.process.fresh_lines
         return crash_violation(
-            member.id.machine, death.status, log, name, stale_lines, pattern, death.stack
+            member.id.machine,
+            death.status,
+            log,
+            name,
+            stale_lines,
+            pattern,
+            death.stack,
+            death.pythons_stack,
         )
 
     def _is_sought(self, member: Member, death: Death) -> bool:
@@ -352,6 +361,27 @@ class Deployment:
             self.why_blind = f"a process of {member} died of a fault {death.stack}".rstrip()
         return is_similar_crash(sought, seen) if death.stack else has_its_ending(sought, seen)
 
+    def _judge_server(self, member: Member, status: int) -> bool:
+        """Whether the exit of a supervisor's child is a crash. If it may be, nothing passes."""
+        process = member.process
+        assert process
+        seen, recorded = self._crash_of(member, Death(status, None)), self.options.recorded_crash
+        (witness,), fresh_lines = seen.witnesses, [*process.log][::-1][: process.fresh_lines][::-1]
+        assert witness.last_words
+        meaning = meaning_of_exit(status, witness.last_words, fresh_lines, self.target.check)
+        if meaning == "crash" or (recorded and has_its_ending(recorded, seen)):
+            return True
+        fact = f"the supervised child of {member} exited with status {status}"
+        if meaning == "cannot tell":
+            self.why_blind = (
+                f"{fact}, and Winnow cannot tell whether it has failed or wants to be restarted "
+                "(match its last words with `crash_name`, or list the status in "
+                f"`restart_statuses`): {process.tail[-1] if process.tail else 'no output'}"
+            )
+        else:
+            self.supervisor.warnings[f"{fact}, which was taken for a restart on purpose"] = None
+        return False
+
     def _note_exit(self, member: Member) -> None:
         process = member.process
         assert process and process.exit_status is not None
@@ -365,7 +395,7 @@ class Deployment:
         is_first = not (self.crash or self.proxy.is_starting_up)
         log, status = list(process.log), process.exit_status
         began_s = self.poller.real_s
-        violation = self._crash_of(member, Death(status, process.stack))
+        violation = self._crash_of(member, process.death)
         process.tail.clear()
         process.tail.extend(line[:SHORTENED_LINE] for line in tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:

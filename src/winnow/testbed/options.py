@@ -25,6 +25,7 @@ class Options(Struct, frozen=True):
     parts_temporary_files: bool = False  # and this
     # In a replay on another build, the recorded crash. It then counts in any child process too.
     sought_crash: Violation | None = None
+    recorded_crash: Violation | None = None  # a supervised exit that is like it is one too
     # Whether nothing may trace the controller only to read its crashes, so that a debugger can.
     is_debugged: bool = False
     # The machine and the name of one process that is left to a debugger, while the rest are traced.

@@ -322,19 +322,42 @@ def test_an_ignored_signal_does_not_restart_a_sockets_timeout(tmp_path: Path) ->
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("call", "mask"),
+    [("epoll_wait", None), ("epoll_pwait", None), ("epoll_pwait", bytes(128))],
+    ids=["epoll_wait", "epoll_pwait", "with a mask"],
+)
 def test_an_ignored_signal_neither_ends_a_timed_epoll_wait_nor_begins_it_anew(
-    tmp_path: Path,
+    tmp_path: Path, call: str, mask: bytes | None
 ) -> None:
-    code = """
+    code = f"""
         import ctypes, select, subprocess
         subprocess.Popen(["sleep", "1.5"])
         epoll, event = select.epoll(), ctypes.create_string_buffer(12)
         began_s = time.monotonic()
-        count = ctypes.CDLL(None).epoll_wait(epoll.fileno(), event, 1, 2000)
+        count = ctypes.CDLL(None).{call}(epoll.fileno(), event, 1, 2000, {mask})
         took_s = time.monotonic() - began_s
 
         def react(switch):
             assert count == 0 and 2 <= took_s < 3.5, (count, took_s)
+    """
+    require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
+
+
+@pytest.mark.parametrize(("ignored", "handled"), [(10, 12), (12, 10)])
+def test_a_handled_signal_ends_an_epoll_pwait_though_an_ignored_one_comes_with_it(
+    tmp_path: Path, ignored: int, handled: int
+) -> None:
+    code = f"""
+        import ctypes, select, signal
+        signal.signal({ignored}, signal.SIG_IGN), signal.signal({handled}, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [{ignored}, {handled}])
+        signal.raise_signal({ignored}), signal.raise_signal({handled})
+        epoll, event = select.epoll(), ctypes.create_string_buffer(12)
+        count = ctypes.CDLL(None).epoll_pwait(epoll.fileno(), event, 1, 2000, bytes(128))
+
+        def react(switch):
+            assert count == -1
     """
     require_clean_on_both_clocks(make_target(tmp_path / "toy", code), tmp_path)
 

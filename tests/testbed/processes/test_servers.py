@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tests.minimize.toy import cuts, failure, make_target, winnow
@@ -20,12 +21,14 @@ INHERITS_ITS_PORT = """
 made = socket.create_server(("127.0.0.1", int(sys.argv[1])), backlog=128)
 socket.create_server = lambda *_, **__: made
 """
-FAILS = "def react(switch): sys.exit('no route')\n"
+EXITS = "def react(switch): sys.exit('no route')\n"
+FAILS = "def react(switch): raise KeyError('no route')\n"
+NAMED = 'crash_name = "^no route"\n'
 CRASHES = {
     "a loop restarts it": f"supervise()\n{FAILS}",
     "its launcher keeps the port open": f"{INHERITS_ITS_PORT}supervise()\n{FAILS}",
     "it closes its port first": (
-        "supervise()\ndef react(switch): listener.close(); sys.exit('no route')"
+        "supervise()\ndef react(switch): listener.close(); raise KeyError('no route')"
     ),
     "a helper has inherited its port": (
         f"supervise()\n{FAILS}"
@@ -78,8 +81,65 @@ def test_the_failing_exit_of_a_supervised_controller_is_a_crash(
     assert winnow("record", target, *words)[0] == 1
     summary = read_trace(trace).summary
     assert summary.violation and summary.violation.witnesses[0].kind == "status 1"
-    assert summary.log_tails[0].endswith("no route")  # and not with its supervisor's remark
+    assert summary.log_tails[0].endswith("'no route'")  # and not with its supervisor's remark
     assert winnow("replay", trace, *clock)[1]["reproduced"]
+
+
+def supervised(folder: Path, code: str, check: str = "") -> Path:
+    target = make_target(folder / "target", SUPERVISED + code)
+    with (target / "target.toml").open("a") as settings:
+        settings.write(check)
+    return target
+
+
+@CLOCKS
+@pytest.mark.parametrize(
+    ("ending", "check", "verdict", "words"),
+    [
+        ("sys.exit('no route')", "", 4, "cannot tell whether it has failed"),
+        ("sys.exit('no route')", NAMED, 1, "status 1"),
+        ("sys.exit('no route')", "restart_statuses = [1]", 0, "a restart on purpose"),
+        ("sys.exit(3)", "restart_statuses = [1]", 4, "cannot tell whether it has failed"),
+        ("raise KeyError", "restart_statuses = [1]", 1, "status 1"),
+        ("sys.exit()", "", 0, "a restart on purpose"),
+        ("print('no route'); sys.exit()", NAMED, 1, "status 0"),
+        (
+            "try: {}[1]\n    except KeyError: traceback.print_exc(); sys.exit()",
+            "",
+            4,
+            "cannot tell",
+        ),
+    ],
+    ids=[
+        *("plain", "named", "listed", "not listed", "listed but uncaught"),
+        *("with 0", "with 0 and named", "with 0 after an exception"),
+    ],
+)
+def test_a_supervised_exit_is_blamed_or_passed_only_if_something_shows_what_it_means(
+    tmp_path: Path, ending: str, check: str, verdict: int, words: str, clock: tuple[str, ...]
+) -> None:
+    code = f"import traceback{INHERITS_ITS_PORT}supervise()\ndef react(switch):\n    {ending}"
+    target = supervised(tmp_path, code, check)
+    status, *said = winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), *clock)
+    assert status == verdict and words in str(said), said
+
+
+def test_a_stored_crash_that_was_a_plain_supervised_exit_still_comes_back(tmp_path: Path) -> None:
+    trace = read_trace(
+        failure(tmp_path, supervised(tmp_path, f"supervise()\n{EXITS}", NAMED), 1, "ring:4")
+    )
+    target, violation = trace.header.target, trace.summary.violation
+    assert violation and violation.witnesses[0].last_words
+    words = violation.witnesses[0].last_words
+    witness = replace(violation.witnesses[0], last_words=replace(words, declared=None))
+    stored = replace(
+        trace,
+        header=replace(
+            trace.header, target=replace(target, check=replace(target.check, crash_name=UNSET))
+        ),
+        summary=replace(trace.summary, violation=replace(violation, witnesses=(witness,))),
+    )
+    assert (seen := Replayer(stored).attempt().violation) and seen.invariant == "crash"
 
 
 @CLOCKS
@@ -96,7 +156,7 @@ def test_the_exit_of_a_helper_or_a_recycled_worker_is_none(
 def test_a_wrapper_that_reports_the_exit_and_ends_has_the_last_word(
     tmp_path: Path, clock: tuple[str, ...]
 ) -> None:
-    code = f"if os.fork(): print('it gave', os.wait()[1] >> 8); sys.exit(7)\n{FAILS}"
+    code = f"if os.fork(): print('it gave', os.wait()[1] >> 8); sys.exit(7)\n{EXITS}"
     target, trace = make_target(tmp_path / "target", code), tmp_path / "trace"
     winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1), "-o", trace, *clock)
     summary = read_trace(trace).summary
@@ -106,7 +166,7 @@ def test_a_wrapper_that_reports_the_exit_and_ends_has_the_last_word(
 
 def test_a_server_that_fails_after_a_restart_or_a_recycling_has_crashed(tmp_path: Path) -> None:
     code = "supervise()\ndef react(switch): sys.exit(switch > 2 and 'no route')"
-    target = make_target(tmp_path / "target", SUPERVISED + code)
+    target = supervised(tmp_path, code, NAMED)
     restart = [{"do": f"controller-{each}", "replica": 0} for each in ("crash", "start")]
     scenario = cuts(tmp_path, 2)
     scenario.write_text("\n".join([*map(json.dumps, restart), scenario.read_text()]))

@@ -36,6 +36,7 @@ def crash_violation(
     stale_lines: int = 0,
     pattern: str = "",
     stack: CallStack | None = None,
+    pythons_stack: Sequence[str] = (),
 ) -> Violation:
     """Makes the `crash` violation for a process that ended, from its status, stack and log.
 
@@ -56,7 +57,7 @@ def crash_violation(
         declared=name,
         stack=stack,
         assertion="" if is_by_its_stack else masked(assertion)[:_LONGEST_NAME],
-        interrupted=_pythons_function(fresh) if is_by_its_stack else "",
+        interrupted=_pythons_function([*fresh, *pythons_stack]) if is_by_its_stack else "",
         recursion=recursion_in(reading.error, fresh),
         uncaught=raised if reading.function and ends_uncaught(fresh) else "",
     )
@@ -73,7 +74,7 @@ def crash_violation(
 
 def _pythons_function(log: Sequence[str]) -> str:
     """An interpreter's own stack is alike for all of a program's functions. `faulthandler` prints
-    which of those was running.
+    which of those was running, to the log or else for Winnow (see native/python_stack.c).
     """
     stacks = _PYTHONS_STACK.findall("".join(f"{line}\n" for line in log))
     lines = re.sub(r"(, line \d+) in ", r"\1, in ", "".join(stacks[-1:])).splitlines()

@@ -250,8 +250,8 @@ class Member:
     def let_servers_end(self, within_s: float) -> None:
         """For so long, the exit of one may be what it was asked for, and is no crash."""
         self._may_be_asked_until_s, self._pids_at_rest = self.around.poller.now_s + within_s, []
-        while self.process and self.process.servers:
-            mark_as_server(self.process.servers.pop(), is_one=False)
+        if self.process:
+            self.process.let_servers_go()
 
     def find_servers(self, is_settled: bool) -> None:
         """Looks for the children that serve its ports, unless they are the same as last time."""

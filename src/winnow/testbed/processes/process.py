@@ -31,7 +31,6 @@ from winnow.testbed.system.idleness import IdleProbe, are_stopped, count_awake
 from winnow.testbed.system.namespaces import WINNOWS_OWN, Entrance
 from winnow.testbed.system.poller import Poller
 from winnow.trace.crashes import SHORTENED_LINE, TAIL_LINES
-from winnow.trace.stacks import CallStack
 
 _LONGEST_STOPPING_S = 0.1
 _LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
@@ -131,10 +130,10 @@ class Process:
         if self.exit_status is None:
             return "did not end in time"
         if self.exit_status < 0:
-            place = f" {self.stack}" if self.stack and self.stack.frames else ""
+            place = f" {stack}" if (stack := self.death.stack) and stack.frames else ""
             note = " (a child's fault counts too)" if place and self.ends_with_any_death else ""
             return f"was killed by signal {-self.exit_status}{place}{note}"
-        note = " (in the child that served its port)" if self.deaths.of_a_server else ""
+        note = " (in the child that served its port)" if self.deaths.of_a_server is not None else ""
         return f"exited with status {self.exit_status}{note}"
 
     @property
@@ -142,11 +141,13 @@ class Process:
         return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
 
     @property
-    def stack(self) -> CallStack | None:
-        """That of the fault with which the command has ended, if it has ended with one."""
+    def death(self) -> Death:
+        """How the command has ended. It has a stack if that was with a fault."""
+        assert self.exit_status is not None
         counted = self.deaths.counted[:: 1 if self.ends_with_any_death else -1]
         deaths = *counted, *reversed(self.deaths.excused)
-        return next((it.stack for it in deaths if it.status == self.exit_status), None)
+        plain = Death(self.exit_status, None)
+        return next((it for it in deaths if it.status == self.exit_status), plain)
 
     @property
     def last_words(self) -> str:
@@ -256,24 +257,23 @@ class Process:
                 self._poller.note_aftermath(time.monotonic() - began_s)
                 self.end_with(deaths[0].status)
 
-    def see_its_server_out(self) -> None:
+    def let_servers_go(self) -> None:
+        while self.servers:
+            mark_as_server(self.servers.pop(), is_one=False)
+
+    def see_its_server_out(self, status: int) -> None:
         """Ends the command, whose server is failing. A wrapper may report that and exit, and its
         words and status then count as ever. One that lives on, as to start another, has no say.
         """
-        self._read_output()
-        status, said = (
-            self.deaths.of_a_server,
-            (self.tail.copy(), self.log.copy(), self.fresh_lines),
-        )
-        while self.servers:
-            mark_as_server(self.servers.pop(), is_one=False)
+        said = self.tail.copy(), self.log.copy(), self.fresh_lines
+        self.let_servers_go()
         began_s = awake_s = time.monotonic()
         while self.exit_status is None and (now_s := time.monotonic()) < awake_s + _WRAPPERS_REST_S:
             if now_s < began_s + _WRAPPERS_WORK_S and self.is_awake():
                 awake_s = now_s
             _is_readable(self._lifeline.fileno(), _KEEP_UP_EVERY_S)
             self._poller.keep_up()
-            self._read_output()
+            self.read_output()
             self.read_news()
         self._poller.note_aftermath(time.monotonic() - began_s)
         if self.exit_status is None:
@@ -281,9 +281,9 @@ class Process:
             self.tail, self.log, self.fresh_lines = said
             self._keeps_lines = False
         else:
-            self.deaths.of_a_server = 0
+            self.deaths.of_a_server = None
 
-    def _read_output(self) -> None:
+    def read_output(self) -> None:
         for _ in range(_MOST_READS):
             if self._is_watched and _is_readable(self._output.descriptor, 0):
                 self._output.serve(self._poller)

@@ -7,15 +7,19 @@ parent is.
     a launcher listens, and its child accepts   the child is one, as it has all the switches
     a worker for each connection                none of those has them all
 
-A server has been recycled, and has not failed, if it exits with 0 or may have been asked to: by a
-signal such as SIGTERM or SIGHUP, or by an input's command within the last `grace`. Servers are
-found while they live, since a program may close its sockets on its way out.
+A server's exit is not looked at if it may have been asked for: by a signal such as SIGTERM or
+SIGHUP, or by an input's command within the last `grace`. Servers are found while they live, since a
+program may close its sockets on its way out.
 """
 
 from collections.abc import Sequence
+from typing import Literal
 
 from winnow.testbed.system.netlink import TcpSocket
 from winnow.testbed.system.owners import sockets_of
+from winnow.trace.crashes import read_crash
+from winnow.trace.targets.target import Check
+from winnow.trace.violation import LastWords
 
 
 def servers_among(
@@ -36,3 +40,17 @@ def servers_among(
         services.append(connections)
     oldest = (next((pid for pid in pids if each <= held[pid]), 0) for each in services if each)
     return set(filter(None, oldest))
+
+
+def meaning_of_exit(
+    status: int, words: LastWords, fresh_lines: Sequence[str], check: Check
+) -> Literal["crash", "restart", "cannot tell"]:
+    """A server may exit so that its supervisor restarts it, with any status and any message. So
+    only what no such exit has makes it a crash: an uncaught exception, or its `crash_name`.
+    """
+    if words.declared or (status and words.uncaught):
+        return "crash"
+    if status in (check.restart_statuses or ()):
+        return "restart"
+    # A handler of all exceptions may print one, and then let the program end as usual.
+    return "cannot tell" if status or read_crash(fresh_lines, "status 0").function else "restart"

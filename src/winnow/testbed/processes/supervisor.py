@@ -25,6 +25,7 @@ class Supervisor:
     on_exit: Callable[[Member], None]  # is called for a process that has exited by itself
     is_sought: Callable[[Member, Death], bool]  # whether a child's end is the crash of a replay
     has_come_up: Callable[[ProcessId], bool]
+    judge_server: Callable[[Member, int], bool]  # whether its exit with this status is a crash
 
     def __post_init__(self) -> None:
         self.members = [each for machine in self.machines for each in machine.members.values()]
@@ -126,7 +127,7 @@ class Supervisor:
         return True
 
     def _note_deaths(self, member: Member) -> None:
-        if not (process := member.process) or not (process.deaths.dying or process.deaths.failures):
+        if not (process := member.process) or not process.deaths.has_news:
             return
         endings = [Death(status, None) for status in dict.fromkeys(process.deaths.failures)]
         process.deaths.failures.clear()
@@ -136,9 +137,14 @@ class Supervisor:
             endings += process.deaths.counted[-1:]
             for death in process.deaths.excused:
                 self._warn_of(member, death)
-        if process.deaths.of_a_server and process.exit_status is None:
+        if (status := process.deaths.of_a_server) is not None and process.exit_status is None:
+            process.read_output()
             member.read_logs()
-            process.see_its_server_out()
+            if self.judge_server(member, status):
+                process.see_its_server_out(status)
+            else:
+                process.deaths.of_a_server = None
+                process.let_servers_go()
         for death in endings:
             self._judge(member, death)
 

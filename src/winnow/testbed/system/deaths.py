@@ -31,6 +31,7 @@ class Death(NamedTuple):
     status: int  # negative for a signal; otherwise the fault's handler has exited with it
     stack: CallStack | None  # None for an exit with no fault
     birth: tuple[int, int, int] | None = None  # see `unwinder.birth_of`
+    pythons_stack: tuple[str, ...] = ()  # see processes/native/python_stack.c
 
 
 class Deaths:
@@ -40,20 +41,24 @@ class Deaths:
         self._statuses: dict[int, int] = {}  # by the process's id, as are the stacks
         self._stacks: dict[int, CallStack] = {}
         self._births: dict[int, tuple[int, int, int]] = {}
+        self._pythons: dict[int, tuple[str, ...]] = {}
         self.excused: list[Death] = []  # see processes/feature_tests.py
         self.dying: list[int] = []  # the processes that nobody has waited for yet
         self.failures: list[int] = []  # the statuses of the latest exits with no fault
-        self.of_a_server = 0  # the status with which one is exiting; see `mark_as_server`
+        self.of_a_server: int | None = None  # the status of its exit; see `mark_as_server`
 
     def feed(self, line: bytes) -> None:
         match line.split(b" ", 2):
             case [b"dying", pid, status]:
                 self._statuses.setdefault(int(pid), int(status))
                 self.dying.append(int(pid))
-            case [b"failing", _, status]:
+            case [b"failing", _, status] if int(status):
                 self.failures.append(int(status))
             case [b"server", status]:
                 self.of_a_server = self.of_a_server or int(status)
+            case [b"python", pid, found]:
+                with suppress(msgspec.DecodeError):
+                    self._pythons[int(pid)] = msgspec.json.decode(found, type=tuple[str, ...])
             case [b"birth", pid, found]:
                 with suppress(msgspec.DecodeError):
                     self._births[int(pid)] = msgspec.json.decode(found, type=tuple[int, int, int])
@@ -62,10 +67,19 @@ class Deaths:
                     self._stacks.setdefault(int(pid), msgspec.json.decode(found, type=CallStack))
 
     @property
+    def has_news(self) -> bool:
+        return bool(self.dying or self.failures) or self.of_a_server is not None
+
+    @property
     def all(self) -> list[Death]:
         """An exit counts only if its stack shows that it came in a fault's handler."""
         return [
-            Death(status, self._stacks.get(pid, UNREAD), self._births.get(pid))
+            Death(
+                status,
+                self._stacks.get(pid, UNREAD),
+                self._births.get(pid),
+                self._pythons.get(pid, ()),
+            )
             for pid, status in self._statuses.items()
             if (status < 0 and pid not in self.dying) or pid in self._stacks
         ]
@@ -76,7 +90,7 @@ class Deaths:
 
 
 def mark_as_server(pid: int, is_one: bool = True) -> None:
-    """Has the tracer report a failing exit of this process, and hold it there while it is one."""
+    """Has the tracer report the exit of this process, and hold it there while it is one."""
     with suppress(OSError, ValueError):
         _, highest = resource.prlimit(pid, _RLIMIT_LOCKS)
         resource.prlimit(pid, _RLIMIT_LOCKS, (pid if is_one else highest, highest))

@@ -213,6 +213,16 @@ def birth_of(pid: int) -> tuple[int, int, int] | None:
     return None
 
 
+def _pythons_stack(pid: int) -> list[str]:
+    """The lines that processes/native/python_stack.c has had `faulthandler` write, if any."""
+    with suppress(OSError):
+        last = max(Path(f"/proc/{pid}/fd").iterdir(), key=lambda it: int(it.name), default=None)
+        if last and "winnow-python-stack" in last.readlink().name:
+            current = last.read_text(errors="replace").partition("Current thread")
+            return "".join(current[1:]).splitlines()[:_MOST_TOLD]
+    return []
+
+
 if __name__ == "__main__":
     pid, status, *facts = map(int, sys.argv[1].split())
     try:
@@ -221,6 +231,7 @@ if __name__ == "__main__":
         stack = None if status >= 0 else {"doubt": f"its stack could not be read ({error})"}
     if stack is not None:
         birth = f"\nbirth {pid} {json.dumps(birth_of(pid))}"
+        birth += f"\npython {pid} {json.dumps(_pythons_stack(facts[0]))}"
         os.write(1, f"{birth}\nstack {pid} {json.dumps(stack)}\n".encode())
     if stack is not None and (cores := os.environ.get("WINNOW_CORES")):
         write_core = runpy.run_path(str(Path(__file__).with_name("core_file.py")))["write_core"]

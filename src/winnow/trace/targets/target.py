@@ -5,7 +5,7 @@ files that this names. target_file.py reads one.
 from collections.abc import Iterable
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Struct, UnsetType, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 from msgspec.structs import force_setattr, replace
 
 from winnow.builds.records import Bundle as Bundle
@@ -93,6 +93,8 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     # Patterns that no line of the output or the logs may match. Unset for the same reason.
     never: tuple[str, ...] | UnsetType = UNSET
     crash_name: str | UnsetType = UNSET  # a pattern for the line that names a crash. Likewise
+    # With these a supervised controller exits on purpose, so as to be restarted. Likewise.
+    restart_statuses: tuple[Annotated[int, Meta(ge=0, le=255)], ...] | UnsetType = UNSET
     # For how long `hitless` lets two hosts be cut off. Likewise.
     outage_s: TimeLimit | UnsetType = field(default=UNSET, name="outage")
     # A command whose output `replay --keep` saves for each machine at the end. Likewise.

@@ -4,7 +4,7 @@
  * such as a JVM, take faults as a part of their work. So the registers of each caught fault are kept,
  * and count only if the process dies in that fault's handler, or of the same signal.
  *
- * A process that Winnow has marked as a server (see processes/servers.py) is held at a failing exit
+ * A process that Winnow has marked as a server (see processes/servers.py) is held at its exit
  * until Winnow takes the mark off. So Winnow can tell its last words from what its supervisor says.
  *
  * system/unwinder.py does the reading, and system/deaths.py reads what the two write to Winnow.
@@ -130,7 +130,8 @@ bool ends_its_process(pid_t thread, const registers *call)
     status = kills_itself ? -SIGKILL : (int)(call->rdi & 0xff);
     /* Only the stack can show whether it is still in the handler of the fault that it has caught. */
     bool has_caught = caught_by(thread)->thread == thread;
-    bool exits = call->orig_rax == SYS_exit_group && (status || has_caught);
+    bool exits = call->orig_rax == SYS_exit_group &&
+                 (status || has_caught || is_a_server(proc_number(thread, "status", "Tgid: %ld")));
     if (!(exits || (kills_itself && has_caught)) || !look_at(thread, 0, &fatal))
         return false;
     return exits || fatal.process == (pid_t)call->rdi;
@@ -177,17 +178,17 @@ bool begin_report(int lifeline)
     char path[64], news[64];
     bool has_no_fault = !fatal.signal && caught_by(stopped)->thread != stopped;
     /* No tracer sees a signal that `sigwait` takes, but by custom the status then names it. */
-    bool has_failed = status > 0 && !asks_to_end(status - 128) && is_a_server(fatal.process);
+    bool is_unasked = status >= 0 && !asks_to_end(status - 128) && is_a_server(fatal.process);
     const char *word = has_no_fault ? "failing" : "dying";
     int size = snprintf(news, sizeof news, "\n%s %d %d\n", word, fatal.process, status);
-    if (has_failed)
+    if (is_unasked)
         size += snprintf(news + size, sizeof news - size, "server %d\n", status);
     send(lifeline, news, size, MSG_NOSIGNAL | MSG_DONTWAIT);
     struct report *report = reports;
     while (report < reports + MOST_REPORTS && report->unwinder)
         report++;
     if (has_no_fault)
-        return has_failed && report < reports + MOST_REPORTS && hold_while_marked(report);
+        return is_unasked && report < reports + MOST_REPORTS && hold_while_marked(report);
     snprintf(path, sizeof path, "/proc/%d/mem", fatal.thread);
     int memory = open(path, O_RDONLY); /* some systems let only its tracer open that */
     pid_t unwinder = memory < 0 || report == reports + MOST_REPORTS ? -1 : fork();

@@ -61,15 +61,24 @@ static struct shield *shield_of(pid_t thread)
 static bool hides_ignored_signal(pid_t thread, int signal)
 {
     registers call;
-    if (ptrace(PTRACE_GETREGS, thread, 0, &call) || (long)call.rax != -EINTR ||
-        (long)call.orig_rax < 0)
+    if (ptrace(PTRACE_GETREGS, thread, 0, &call) || (long)call.orig_rax < 0 ||
+        ((long)call.rax != -EINTR && (long)call.rax != -ERESTART))
         return false;
     bool is_epoll = call.orig_rax == SYS_epoll_wait || call.orig_rax == SYS_epoll_pwait;
     uint64_t by_default = BIT_OF(SIGCHLD) | BIT_OF(SIGURG) | BIT_OF(SIGWINCH);
     uint64_t ignored = proc_number(thread, "status", "SigIgn: %lx") |
                        (by_default & ~proc_number(thread, "status", "SigCgt: %lx"));
-    if (ignored & BIT_OF(signal) && is_epoll && (int)call.r10 >= 0 &&
-        ptrace(PTRACE_PEEKDATA, thread, call.rsi + sizeof(uint32_t), 0) == KNOWS_ITS_TIME) {
+    if ((long)call.rax == -ERESTART) { /* a handled signal that comes too must still be seen */
+        call.rax = -EINTR;
+        if (is_epoll && !(ignored & BIT_OF(signal)))
+            ptrace(PTRACE_SETREGS, thread, 0, &call);
+        return false;
+    }
+    bool knows_its_time = is_epoll && (int)call.r10 >= 0 &&
+        ptrace(PTRACE_PEEKDATA, thread, call.rsi + sizeof(uint32_t), 0) == KNOWS_ITS_TIME;
+    if (knows_its_time && !(ignored & BIT_OF(signal))) /* nor may an ignored one that follows hide it */
+        ptrace(PTRACE_POKEDATA, thread, call.rsi + sizeof(uint32_t), 0);
+    if (ignored & BIT_OF(signal) && knows_its_time) {
         call.rax = -ERESTART;
         ptrace(PTRACE_SETREGS, thread, 0, &call);
         return false;

@@ -13,6 +13,7 @@
 #pragma weak syscall
 __attribute__((weak)) extern int PySys_AddAuditHook(int (*)(const char *, void *, void *), void *);
 __attribute__((weak)) extern void *PySys_GetObject(const char *);
+__attribute__((visibility("hidden"))) void keep_pythons_stack(void);
 
 static int begins_with(const char *text, const char *start)
 {
@@ -36,6 +37,8 @@ static int audit(const char *event, void *arguments, void *unused)
     (void)arguments, (void)unused;
     if (begins_with(event, "sys.excepthook") && syscall(SYS_gettid) == syscall(SYS_getpid))
         show("winnow-main-thread-died", &has_died);
+    else if (begins_with(event, "cpython.run_"))
+        keep_pythons_stack();
     else if (!begins_with(event, "cpython.") && PySys_GetObject("tracebacklimit"))
         show("winnow-tracebacks-are-cut", &cuts_tracebacks);
     return 0;
