@@ -89,7 +89,9 @@ class Bench:
         """As `routes`, with a select group wherever there are several shortest paths."""
         self.send(self.routes())
         for number, host in enumerate(self.topology.hosts, 1):
-            for switch, nearer in networkx.predecessor(self.graph, host.switch).items():
+            hops = networkx.single_source_shortest_path_length(self.graph, host.switch)
+            for switch in hops:
+                nearer = [each for each in self.graph[switch] if hops[each] < hops[switch]]
                 if len(nearer) > 1:
                     ports = [self.network.wiring.port_towards[switch][each] for each in nearer]
                     buckets = [of.bucket(of.output(it), weight=1, port=it) for it in ports]

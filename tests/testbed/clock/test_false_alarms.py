@@ -335,7 +335,7 @@ def test_an_ignored_signal_neither_ends_a_timed_epoll_wait_nor_begins_it_anew(
         subprocess.Popen(["sleep", "1.5"])
         epoll, event = select.epoll(), ctypes.create_string_buffer(12)
         began_s = time.monotonic()
-        count = ctypes.CDLL(None).{call}(epoll.fileno(), event, 1, 2000, {mask})
+        count = ctypes.CDLL(None).{call}(epoll.fileno(), event, 1, 2000, {mask!r})
         took_s = time.monotonic() - began_s
 
         def react(switch):
