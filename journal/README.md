@@ -201,6 +201,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The same, with fewer turns](where-the-time-goes-with-fewer-turns.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
+- [Stores under an overload](stores-under-an-overload.md)
 - [Eight teams, eight hours, and a crowd of new clients](eight-teams-and-eight-hours.md)
 - [An idle farm](an-idle-farm.md)
 - [Beginning on one server](beginning-on-one-server.md)

@@ -61,6 +61,10 @@ class BlobRig:
     def client(self, worker: bool = False) -> contextlib.AbstractAsyncContextManager[StoredBlobs]:
         return connect_blobs((self.farm.worker if worker else self.farm.coordinator).access)
 
+    @property
+    def pids(self) -> list[int]:
+        return [server.pid for server in self._servers.values()]
+
     def add_store(self) -> None:
         self.farm = deepcopy(self.farm)  # clients that are running keep the old list
         self.farm.add_stores([configure.LOOPBACK])

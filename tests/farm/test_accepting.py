@@ -1,10 +1,14 @@
 import asyncio
+import os
+import signal
 import socket
 import ssl
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
+from bench.storage.blob_rig import blob_servers
 from winnow.farm.client import _mark_as_bulk
 from winnow.farm.runtime.accepting import Acceptor
 from winnow.farm.runtime.tasks import stop
@@ -69,3 +73,21 @@ async def test_neither_a_question_nor_an_upload_is_buried_under_a_crowd_of_the_o
         await asyncio.wait_for(all_have_begun.wait(), 60)
         await stop(accepting)
         assert clients[0].getsockname()[1] in begun[:2]
+
+
+async def test_a_blob_server_spends_no_handshake_on_a_caller_that_left_while_it_was_busy(
+    tmp_path: Path,
+) -> None:
+    loop = asyncio.get_running_loop()
+    async with blob_servers(tmp_path, tls=True) as rig, rig.client() as blobs:
+        store = rig.farm.store.access.stores[0]
+        rig.signal(signal.SIGSTOP, store.name)
+        os.waitid(os.P_PID, rig.pids[0], os.WSTOPPED)
+        with socket.create_connection((store.host, store.blob_port)) as caller:
+            caller.sendall(_hello(is_bulk=False))
+            caller.shutdown(socket.SHUT_WR)
+            caller.setblocking(False)
+            rig.signal(signal.SIGCONT, store.name)
+            with suppress(ConnectionResetError):
+                assert await loop.sock_recv(caller, 1) == b""
+        assert await blobs.get(await blobs.put(b"a trace")) == b"a trace"

@@ -25,7 +25,7 @@ from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.runtime import expiry, service
-from winnow.farm.runtime.accepting import Acceptor
+from winnow.farm.runtime.accepting import BACKLOG, Acceptor
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.client import connect
@@ -36,7 +36,6 @@ from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
-BACKLOG = 2048
 DAY_S = 86400
 # A trace is saved a moment before the job that protects it from deletion, so it must last that
 # long.

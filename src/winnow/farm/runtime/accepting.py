@@ -19,6 +19,7 @@ from contextlib import suppress
 
 from winnow.farm.config import BULK_PROTOCOL
 
+BACKLOG = 2048
 HELLO_BYTES = 4096
 # If no connection can be accepted, as for want of descriptors, they wait in the kernel this long.
 REST_S = 0.1

@@ -12,6 +12,7 @@ import errno
 import hmac
 import logging
 import os
+import socket
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -24,6 +25,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.config import StoreConfig, load_config
+from winnow.farm.runtime.accepting import BACKLOG, Acceptor
 from winnow.farm.runtime.service import tls_context
 from winnow.farm.runtime.tasks import AnyCoroutine, keep_running
 from winnow.farm.storage.access.interface import (
@@ -379,6 +381,20 @@ async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
         yield piece
 
 
+async def _listeners_at(host: str, port: int) -> list[socket.socket]:
+    """One for each address of the host."""
+    loop = asyncio.get_running_loop()
+    try:
+        bound = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
+    except OSError as error:
+        raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
+    with contextlib.closing(bound):
+        listeners = [socket.socket(fileno=os.dup(each.fileno())) for each in bound.sockets]
+    for each in listeners:
+        each.listen(BACKLOG)
+    return listeners
+
+
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     """Serves blobs until it is cancelled. `folder` is the store's own."""
     config = load_config(config_path, StoreConfig)
@@ -414,10 +430,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
+        assert runner.server is not None
         tls = tls_context(config.identity)
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=2048).start()
-        except OSError as error:
-            raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
+        upkeep += [Acceptor(it, runner.server, tls).run for it in await _listeners_at(host, port)]
         logger.info("%s serves blobs at %s:%d", name, host, port)
         await keep_running(gatekeeper.run(), quotas.keep_saving(), *(duty() for duty in upkeep))
