@@ -3,7 +3,7 @@ BIN := .venv/bin
 # Each test waits until the cores that it needs are free (tests/runner/).
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 5 / 4 )))
 
-.PHONY: chaos costs demo dev dist install lint lock quick site test timekeeper
+.PHONY: chaos collected costs demo dev dist install lint lock quick site test timekeeper
 
 # The command, and only what it needs to run.
 install: timekeeper .venv/installed
@@ -45,8 +45,13 @@ lint: dev
 quick: dev
 	$(BIN)/pytest --quiet --numprocesses 2 $$(grep -v '^#' tests/quick.txt)
 
-test: lint site
+test: dev
+	$(MAKE) --jobs 2 --output-sync --no-print-directory lint collected
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+
+# Compiles the tests once for all their processes. It follows the site, which copies their folders.
+collected: site
+	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --collect-only -qqq > /dev/null || true
 
 # Runs every test, and notes the seconds and the cores that it took.
 costs: dev
