@@ -12,13 +12,13 @@ from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build, rounds_that_hits_took
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, LocalReplays
-from winnow.minimize.certificate import CertificateError, assemble, audit_log, audit_whole_log
+from winnow.minimize.certificate import CertificateError, assemble, audit_log
 from winnow.minimize.entries import Certificate, NumberedAttempt
 from winnow.minimize.outline import outline_of
 from winnow.replay.attempt import Attempt, Extra, Subsequence
 from winnow.replay.driver import Replayer, enough_marker
 from winnow.replay.graph import START
-from winnow.replay.plan import PLAN, stored_plan
+from winnow.replay.plan import PLAN, stored_plan, whole_of
 from winnow.report.page.explanation import explain
 from winnow.report.page.render import page_of
 from winnow.report.scenario import scenario_of
@@ -123,7 +123,7 @@ def test_a_result_that_repeats_is_replayed_for_all_its_rounds(
     assert (later.outcome, later.rounds) == ("reproduced", 4)
     clean = judged(Replayer(result, toy()), None, log)
     assert (clean.outcome, clean.rounds) == ("missed", 4)
-    audit_whole_log(encode_trace(result), toy(), clean, log.read_bytes())
+    audit_log(result, whole_of(result), clean, log.read_bytes(), toy())
 
 
 def test_only_the_many_delays_among_a_results_neighbours_get_fewer_rounds(

@@ -6,11 +6,11 @@ from tests.minimize.planted import ANOTHER
 from tests.minimize.test_certificate import CLAIM
 from tests.report.examples import CRASH, CUT, result_of, trace_of
 from winnow import api
-from winnow.minimize.certificate import CERTIFICATE, CertificateError, audit_whole_log, verified
+from winnow.minimize.certificate import CERTIFICATE, CertificateError, audit_log, verified
 from winnow.minimize.entries import Rate, has_missed_by_chance
 from winnow.replay.attempt import ATTEMPT, Attempt, Tally
 from winnow.replay.history import Habits
-from winnow.replay.plan import PLAN, ReplayPlan
+from winnow.replay.plan import PLAN, ReplayPlan, whole_of
 from winnow.report.page.explanation import explain, explain_result
 from winnow.report.page.render import page_of
 from winnow.report.story import rate_in_words, story_of
@@ -52,12 +52,12 @@ def test_a_result_shows_the_replay_that_got_furthest() -> None:
 
 
 def test_a_replay_of_it_that_gets_further_passes_its_audit() -> None:
-    data = _result_that_ends_early(whole_runs=0)
+    result = parse_trace(_result_that_ends_early(whole_runs=0))
     further = verified(parse_trace(_result_that_ends_early(whole_runs=1)))
     log = replace(further.logs[5], header=replace(further.logs[5].header, run_id="fresh"))
     attempt = replace(further.certificate.attempts[4].attempt, run_id="fresh")
     log = replace(log, attachments={ATTEMPT: msgpack.encode(attempt)})
-    audit_whole_log(data, None, attempt, encode_trace(log))
+    audit_log(result, whole_of(result), attempt, encode_trace(log), None)
 
 
 @pytest.mark.parametrize(

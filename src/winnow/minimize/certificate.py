@@ -23,7 +23,7 @@ from winnow.diagnosis.record import first_guess_in
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.replay.elsewhere import Diagnosing, ends_as_recorded
-from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
 from winnow.trace.crash_names import with_remarks
 from winnow.trace.crashes import possible_remarks, without_last_words
 from winnow.trace.errors import BadInputError
@@ -270,12 +270,6 @@ def audit_log(
     _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
     _audit_diagnosis(attempt, log)
-
-
-def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
-    """Checks another worker's log of a replay of a whole trace, on its own build or another."""
-    trace = parse_trace(original)
-    audit_log(trace, whole_of(trace), attempt, data, build)
 
 
 def audit_result(original: Cover, certificate: Certificate | None, data: bytes) -> None:
