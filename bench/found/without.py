@@ -1,6 +1,8 @@
 """The `winnow` command with some kinds of candidate left out of its search.
 
 python -m bench.found.without late_messages,more_time minimize failure.trace -o minimal.trace
+
+Without `strong_faults`, a sample is searched as a controller would be whose accident no rule fits.
 """
 
 import sys
@@ -17,8 +19,9 @@ from winnow.minimize.workbench import Workbench
 if __name__ == "__main__":
     left_out = sys.argv.pop(1).split(",")
 
-    def the_others(bench: Workbench, lead: Trial) -> list[Stage]:
-        return [(words, [*map(filtered, passes)]) for words, passes in stages_for(bench, lead)]
+    def the_others(bench: Workbench, lead: Trial, is_roomy: bool = False) -> list[Stage]:
+        stages = stages_for(bench, lead, is_roomy)
+        return [(words, [*map(filtered, passes)]) for words, passes in stages]
 
     def filtered(propose: Pass) -> Pass:
         @wraps(propose)
@@ -28,5 +31,7 @@ if __name__ == "__main__":
 
         return propose_the_others
 
+    if "strong_faults" in left_out:
+        patch("winnow.minimize.outline.rewrites_of", return_value=()).start()
     with patch("winnow.minimize.search.stages_for", the_others):
         main()

@@ -65,11 +65,11 @@ class LocalRun(Run):
         while not ledger.finished:
             if budget_s is not None:
                 search.mind_the_time(budget_s, budget_s - self.now_s, jobs)
-            spare = self._sleepers.spare_slots(ledger.running, self.now_s)
-            plan = search.plan(jobs + spare * self.limits.overlaps)
+            asleep = self._sleepers.asleep(ledger.running, self.now_s) * self.limits.overlaps
+            plan = search.plan(jobs + len(asleep))
             for entry in (*plan.entries, *(Lost(number, "overtaken") for number in plan.stop)):
                 self._record(entry)
-            for ask in with_room_for_lone_replays(plan.start, ledger):
+            for ask in with_room_for_lone_replays(plan.start, ledger, asleep):
                 self._record(ask.started(ledger.next_number))
             if not (plan.entries or plan.stop):
                 self._await_an_answer()

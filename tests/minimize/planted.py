@@ -11,7 +11,7 @@ from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.entries import Ended, Entry, Lost, Original, Started
 from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
+from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Phases, Subsequence
 from winnow.replay.graph import END, Edge, sorted_edges
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import SETTLE, Line
@@ -142,7 +142,10 @@ class Bug:
             later = self._round(played, identity, chance)
             seconds = attempt.seconds + self.round_s + GRACE_S * (later.outcome == "reproduced")
             attempt = msgspec.structs.replace(later, rounds=count, seconds=seconds)
-        return attempt
+        if self.round_s is None:
+            return attempt
+        phases = Phases(0.0, self.startup_s, attempt.rounds * self.round_s, 0.0, 0.0)
+        return msgspec.structs.replace(attempt, phases=phases)
 
     def _round(self, subsequence: Subsequence, identity: str, chance: random.Random) -> Attempt:
         seconds = (self.startup_s + _times_s(subsequence, self.slowness)[END]) * chance.uniform(

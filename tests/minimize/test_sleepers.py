@@ -9,10 +9,10 @@ def test_a_replay_in_real_time_lends_its_slot_once_its_last_input_is_in() -> Non
     sleepers.learn(Attempt("reproduced", LEAD.identity(), seconds=0.7, skipped_s=2.2))
     sleepers.note_start(7, LEAD, now_s=10.0)
     sleepers.note_start(8, UNKNOWN, now_s=10.0)
-    assert [sleepers.spare_slots([7, 8], now_s) for now_s in (10.8, 11.0)] == [0, 1]
-    assert sleepers.spare_slots([8], 11.0) == 0
+    assert [sleepers.asleep([7, 8], now_s) for now_s in (10.8, 11.0)] == [[], [7]]
+    assert not sleepers.asleep([8], 11.0)
     sleepers.learn(Attempt("inconclusive", LEAD.identity(), was_starved=True))
-    assert sleepers.spare_slots([7, 8], 11.0) == 0
+    assert not sleepers.asleep([7, 8], 11.0)
 
 
 def test_it_keeps_its_slot_until_the_violation_has_had_time_to_show() -> None:
@@ -20,4 +20,4 @@ def test_it_keeps_its_slot_until_the_violation_has_had_time_to_show() -> None:
     sleepers = Sleepers(grace_s=2.0)
     sleepers.learn(Attempt("reproduced", LEAD.identity(), seconds=0.7, skipped_s=2.2, late_s=0.4))
     sleepers.note_start(7, LEAD, now_s=10.0)
-    assert [sleepers.spare_slots([7], now_s) for now_s in (11.3, 11.6)] == [0, 1]
+    assert [sleepers.asleep([7], now_s) for now_s in (11.3, 11.6)] == [[], [7]]

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from winnow.fixes.comparable import build_to_run
 from winnow.fixes.reports import Source
 from winnow.minimize.certificate import CERTIFICATE, read_certificate
+from winnow.minimize.local.cores import CoreMeter
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
@@ -150,33 +151,10 @@ class ReplaySite(Protocol):
         """
 
 
-class _CoreMeter:
-    """Measures how many of the cores that this process may use are idle."""
-
-    def __init__(self) -> None:
-        self._names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-        self._last = time.monotonic(), self._busy_s()
-
-    def _busy_s(self) -> float:
-        rows = (row.split() for row in Path("/proc/stat").read_text().splitlines())
-        own = (row for row in rows if row[0] in self._names)
-        # The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-        ticks = sum(int(row[at]) for row in own for at in (1, 2, 3, 6, 7, 8))
-        return ticks / os.sysconf("SC_CLK_TCK")
-
-    def idle_cores(self) -> float:
-        """Since it was last asked. It gives 0 if that is too short a time to tell."""
-        (then_s, busy_then_s), now_s = self._last, time.monotonic()
-        if now_s - then_s < _LOOK_AT_CORES_S:
-            return 0.0
-        self._last = now_s, self._busy_s()
-        return len(self._names) - (self._last[1] - busy_then_s) / (now_s - then_s)
-
-
 def _idle_cores() -> int:
-    meter = _CoreMeter()
+    meter = CoreMeter(_LOOK_AT_CORES_S)
     time.sleep(_LOOK_AT_CORES_S)
-    return max(1, round(meter.idle_cores()))
+    return max(1, round(meter.idle_cores() or 0))
 
 
 class LocalReplays:
@@ -257,7 +235,7 @@ def side_by_side(
     A replay that is no longer wanted is stopped, or never started. Those that are running lend
     their `idle_shares` to further replays, from the time that a core is seen to be idle.
     """
-    meter, lent = _CoreMeter(), 0
+    meter, lent = CoreMeter(_LOOK_AT_CORES_S), 0
     waiting, running = deque(range(len(replays))), set[int]()
     crowding = crowding or Crowding()
     # The pool tells its processes which replay to run by a subsequence, so that holds the index.
@@ -267,7 +245,7 @@ def side_by_side(
                 pool.stop(index)
                 running.remove(index)
             lent = min(lent, to_lend := int(sum(idle_shares[it] for it in running if idle_shares)))
-            if at_once > 1 and lent < to_lend and meter.idle_cores() >= _IDLE_TO_LEND:
+            if at_once > 1 and lent < to_lend and (meter.idle_cores() or 0) >= _IDLE_TO_LEND:
                 lent += 1
             while waiting and len(running) - lent < crowding.slots(at_once):
                 if is_wanted(index := waiting.popleft()):

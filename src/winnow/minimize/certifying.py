@@ -11,6 +11,7 @@ A trace that stays unreliable is certified in a form that repeats, if its inputs
 import math
 from collections.abc import Sequence
 from itertools import chain
+from typing import NamedTuple
 
 from winnow.minimize.entries import (
     ALONE,
@@ -38,9 +39,8 @@ from winnow.trace.outcome import Reason
 # Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
 # The load of a search's own replays can bring a race about that a user's replay never meets. So on
-# one machine, so many replays must hit alone: before the batch if skipping makes them much shorter,
-# and otherwise as its first. One miss takes a further hit to make up for it.
-# If as many miss, the whole batch runs alone.
+# one machine, so many replays must hit alone. One miss takes a further hit to make up for it.
+# If as many miss, only a batch that runs wholly alone can certify the trace.
 LONE_REPLAYS = 2
 # A trace gets its batch once it is probably sure, and is reported at this chance of being so.
 _SURENESS_TO_REPORT = 0.95
@@ -48,9 +48,19 @@ _HITS_BEFORE_A_BATCH = 3
 _MOST_MISSES_TO_EARN_A_BATCH = 48
 
 
+class LoneReplays(NamedTuple):
+    """How many more replays of a trace must run alone, by when they run."""
+
+    before: int = 0  # its batch, if skipping idle time makes them much shorter
+    within: int = 0  # as the first of its batch
+    beside: int = 0  # while its batch sleeps, if that is long enough
+
+
 class Certifying:
-    def __init__(self, bench: Workbench, ledger: SearchLedger, lone_replays: int) -> None:
-        self._lone_replays = lone_replays
+    def __init__(
+        self, bench: Workbench, ledger: SearchLedger, lone_replays: int, overlaps: bool
+    ) -> None:
+        self._lone_replays, self._overlaps = lone_replays, overlaps
         self._bench = bench
         self._ledger = ledger
 
@@ -93,6 +103,8 @@ class Certifying:
             return trial
         repeated = self._bench.all_rounds.trial(trial.subsequence)
         is_of_use = repeated.misses <= max(1, trial.later_hits) and not repeated.is_unsound
+        # Another violation ends a replay, so further rounds do not make up for that.
+        is_of_use &= trial.has_missed_cleanly or not trial.misses or self.may_need_the_load(trial)
         is_of_use &= self._bench.has_had_a_second_round or not self._bench.replays_cut_short
         # If all the rounds of two replays that ran alone have missed, the bug needs the load.
         standings = (it for it in self._ledger.standings.values() if it.subsequence.repeat > 1)
@@ -105,6 +117,8 @@ class Certifying:
 
         It must be strictly simpler, or two of the same size would replace each other for ever.
         """
+        if self._has_passed_by_load(trial):
+            return False
         if (best := self._ledger.best) is None:
             return True
         reported = self._bench.candidates.size_of(best.subsequence), best.subsequence.repeat > 1
@@ -135,6 +149,8 @@ class Certifying:
         earlier tries at a certificate that failed.
         """
         evidence, acceptance = self._bench.evidence_of(trial), self._bench.acceptance_of(trial)
+        if self._has_passed_by_load(trial):
+            return False
         if trial.has_batch:
             replaced = self._standing_of(trial).replaced
             floods = sum(each.attempt.cause is Reason.FLOOD for each in replaced)
@@ -181,6 +197,17 @@ class Certifying:
         for each in (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches):
             if each.misses and len(self._standing_of(each).replaced) < 3 * MOST_REPLACED:
                 self.ask_for_batch(each, scheduler)
+
+    def finish_a_first_batch(self, scheduler: ReplayScheduler) -> None:
+        """Asks for the lone replays of a batch that the search has left behind, while it has no
+        other to fall back on.
+        """
+        trials = (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches)
+        for each in () if self._ledger.best or self.unreported() else trials:
+            is_started = not (each.verdict or self._standing_of(each).batch_places)
+            if is_started and self.lone_replays(each).beside:
+                return self.ask_for_batch(each, scheduler)
+        return None
 
     def owes_a_verdict(self, scheduler: ReplayScheduler) -> bool:
         """Whether the rest of a batch that has had a miss is running, or about to start."""
@@ -242,10 +269,10 @@ class Certifying:
         must_wait = any(each.subsequence.inputs == trial.subsequence.inputs for each in others)
         if trial.verdict or any(ask.in_batch for ask in scheduler.asks):
             return
-        before, within = self.lone_replays(trial)
+        before, within, beside = self.lone_replays(trial)
         if owed := 0 if trial.has_batch else self._hits_owed(trial):
             scheduler.want(trial, owed, "measurement", trial.as_result.repeat)
-        elif before:
+        elif before or (beside and not standing.batch_places):
             under_way: tuple[Started | Ask, ...] = (*standing.running.values(), *scheduler.asks)
             is_under_way = any(each.kind == ALONE for each in under_way)
             scheduler.add(trial, trial.as_result, int(not is_under_way), ALONE)
@@ -256,19 +283,30 @@ class Certifying:
             places = standing.batch_places
             scheduler.add(trial, trial.as_result, places, kind, in_batch=True, keep_log=True)
 
-    def lone_replays(self, trial: Trial) -> tuple[int, int]:
-        """How many more replays of this trace must run alone: before its batch, and within it."""
-        alone = self._standing_of(trial).alone
-        surplus = sum(1 if each.outcome == "reproduced" else -1 for each in alone)
-        count = 0 if self.may_need_the_load(trial) else max(0, self._lone_replays - surplus)
+    def owes_lone_replays(self, standing: Standing) -> int:
+        misses = _lone_misses(standing)
+        surplus = sum(each.outcome == "reproduced" for each in standing.alone) - misses
+        return 0 if misses >= LONE_REPLAYS else max(0, self._lone_replays - surplus)
+
+    def lone_replays(self, trial: Trial) -> LoneReplays:
+        standing = self._standing_of(trial)
+        count = self.owes_lone_replays(standing)
         cost_s, real_time_s = self._bench.lengths_s(trial)
-        go_before = (trial.repeats or cost_s < real_time_s / 2) and not trial.has_batch
-        return (count, 0) if go_before else (0, count)
+        if trial.has_batch:
+            return LoneReplays(**{"beside" if standing.has_crowded_batch else "within": count})
+        # Lone misses waste a batch that has begun, so a trace that has missed does not risk that.
+        if self._overlaps and (count + 2) * cost_s < real_time_s and not trial.has_missed_cleanly:
+            return LoneReplays(beside=count)
+        go_before = trial.repeats or cost_s < real_time_s / 2
+        return LoneReplays(before=count) if go_before else LoneReplays(within=count)
+
+    def _has_passed_by_load(self, trial: Trial) -> bool:
+        """Whether its batch proves nothing, since it then failed to hit alone."""
+        return self.may_need_the_load(trial) and self._standing_of(trial).has_crowded_batch
 
     def may_need_the_load(self, trial: Trial) -> bool:
         """Whether this trace has missed too often while no other replay ran beside it."""
-        alone = self._standing_of(trial).alone
-        return sum(each.outcome != "reproduced" for each in alone) >= LONE_REPLAYS
+        return _lone_misses(self._standing_of(trial)) >= LONE_REPLAYS
 
     def has_begun(self, trial: Trial) -> bool:
         """Whether this trace has its batch, or the replays that run alone before that."""
@@ -324,6 +362,12 @@ class Certifying:
             if is_due and is_sure and not self._bench.acceptance.is_unreliable(each):
                 return each
         return None
+
+
+def _lone_misses(standing: Standing) -> int:
+    """One that another violation has ended may never have got to its race, and counts half."""
+    missed = [each for each in standing.alone if each.outcome != "reproduced"]
+    return sum(1 if each.violation else 2 for each in missed) // 2
 
 
 def _hardly_differs(simpler: Trial, other: Trial) -> bool:

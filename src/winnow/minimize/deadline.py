@@ -14,6 +14,7 @@ from winnow.minimize.workbench import Workbench
 # With no time to measure it, a trace with less chance than this to be sure is repeated.
 _SURE_ENOUGH = 0.9
 _HARDLY_SLOWER = 1.4
+_TOO_FEW_TO_LEND = 2  # slots
 
 
 class Deadline:
@@ -33,7 +34,7 @@ class Deadline:
         certifying, lead = self._certifying, self._bench.lead
         # Those that are simpler than the lead were passed over because they miss too often.
         leads = sorted(self._bench.evidence.leads, key=lambda each: each.size < lead.size)
-        has_seen_chance = any(each.misses for each in self._bench.first_rounds.leads)
+        has_seen_chance = any(each.has_missed_cleanly for each in self._bench.first_rounds.leads)
         forms = (self._safest_form(each) if has_seen_chance else each for each in leads)
         hopeful = [it for it in forms if certifying.improves(it) and certifying.may_have_batch(it)]
         sound = [each for each in hopeful if each.has_batch or rate_of([each]) >= DEPENDABLE.bad]
@@ -61,11 +62,14 @@ class Deadline:
     def time_to_wrap_up_s(self, slots: int) -> float:
         """How many seconds to set aside for proving that the best trace so far reproduces the bug.
 
-        It allows for a batch to fail once, unless the trace can be made safe by repeating it.
+        It allows for a batch to fail once, unless the trace can be made safe by repeating it. Where
+        starts are dear, that would leave no time to shrink it, so there is only room for one.
         """
         if not self._bench.lead.hits:
             return 0.0
         trial = self.in_a_hurry(slots) or self._bench.lead
+        if self._bench.effort.are_starts_dear:
+            return self.ample_batch_time_s(trial, slots)
         may_fail = self._bench.most_rounds(trial.subsequence) == 1
         second_batch_s = self.batch_time_s(trial, slots) if may_fail else 0.0
         return 1.2 * self.time_to_certify_s(trial, slots) + second_batch_s
@@ -78,27 +82,33 @@ class Deadline:
     def batch_time_s(self, trial: Trial, slots: int) -> float:
         """Estimates how many seconds the five replays that certify a shortened trace will take.
 
-        The replays that are already running must end first, and then some may have to run alone.
+        If some must first run alone, the replays that are already running must end before those.
         The rest may overlap even on one core, as in real time they mostly sleep (`sleepers.py`).
+        With a few more cores, the next starts as soon as one is idle (`cores.py`).
         """
         cost_s, real_time_s = self._bench.lengths_s(trial)
-        before, within = self._certifying.lone_replays(trial)
+        before, within, _ = self._certifying.lone_replays(trial)
         later_turns = math.ceil((BATCH_SIZE - within) / slots) - 1
         awake_s = min(max(real_time_s - self._bench.outline.grace_s, cost_s), 3 * cost_s)
+        awake_s = awake_s if slots <= _TOO_FEW_TO_LEND else cost_s
         overlapping_s = later_turns * min(real_time_s, awake_s if self._overlaps else math.inf)
-        usual_s = (1 + before) * cost_s + (1 + within) * real_time_s + overlapping_s
+        lone_s = before * cost_s + within * real_time_s
+        usual_s = lone_s + cost_s * bool(lone_s) + real_time_s + overlapping_s
         # Only a trace that has hit as it stands, with all of its rounds, may have a batch.
-        usual_s += cost_s * (trial.repeats and not (trial.hits or before))
+        standing = self._ledger.standings.get(trial.as_result)
+        usual_s += cost_s * (trial.repeats and not (before or (standing and standing.hits)))
         return usual_s + self._lag_of_the_slowest_s(trial)
 
     def _lag_of_the_slowest_s(self, trial: Trial) -> float:
         """A replay that repeats goes on until it hits. So the slowest of a batch takes this much
-        longer than the hits so far did on average.
+        longer than the hits so far did on average. Where starts are dear, it counts only on those
+        that the batch needs to pass, since the others can be cut short.
         """
         if not trial.repeats:
             return 0.0
         rate = self._bench.acceptance.rate_of_a_round(trial)
-        most_rounds = min(rounds_to_hit(rate), trial.rounds)
+        most_rounds = rounds_to_hit(rate) / (2 if self._bench.effort.are_starts_dear else 1)
+        most_rounds = min(most_rounds, trial.rounds)
         rounds = [each.rounds for each in trial.attempts if each.outcome == "reproduced"] or [1]
         return max(0.0, most_rounds - fmean(rounds)) * self._round_s(trial)
 
@@ -133,7 +143,7 @@ class Deadline:
         no longer than it was thought to.
         """
         cost_s, real_time_s = self._bench.lengths_s(trial)
-        within = self._certifying.lone_replays(trial)[1]
+        within = self._certifying.lone_replays(trial).within
         turns = within + (1 if self._overlaps else math.ceil((BATCH_SIZE - within) / slots))
         asleep_s = turns * (real_time_s - cost_s)
         return 1.5 * self.batch_time_s(trial, slots) - asleep_s / 2

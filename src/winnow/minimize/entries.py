@@ -16,7 +16,7 @@ from winnow.trace.violation import Violation
 
 BATCH_SIZE = 5
 HITS_TO_CERTIFY = 3
-# The `kind` of a replay that must have the machine to itself.
+# The `kind` of a replay that must have the cores to itself. Others may sleep beside it.
 ALONE = "alone"
 
 Verdict = Literal["certified", "flaky", "does-not-reproduce"]

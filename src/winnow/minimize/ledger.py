@@ -52,7 +52,8 @@ class Standing:
     running: dict[int, Started] = field(default_factory=dict)
     batch: list[NumberedAttempt] = field(default_factory=list)
     replaced: list[NumberedAttempt] = field(default_factory=list)
-    alone: list[Attempt] = field(default_factory=list)  # those with no other replay beside them
+    alone: list[Attempt] = field(default_factory=list)  # those with no other at work beside them
+    has_crowded_batch: bool = False  # some replay of its batch has started among others
     verdict: Verdict | None = None
 
     @property
@@ -170,6 +171,7 @@ class SearchLedger:
             standing = Standing(subsequence, subsequence.identity())
             self.standings[subsequence] = self._by_identity[standing.identity] = standing
         standing.running[number] = started
+        standing.has_crowded_batch |= started.in_batch and started.kind != ALONE
         self.running[number] = standing
         self._used_numbers.add(number)
         self.next_number = max(self.next_number, number + 1)

@@ -248,9 +248,9 @@ class ReplayScheduler:
         """How many rounds a replay of this trace should have, if it is to tell as much as so many
         replays that miss. One that has hit in a later round must show what it does in a first.
         """
-        most = self._bench.most_rounds(trial.subsequence)
         if trial.repeats:
-            return most
+            return self._bench.most_rounds(trial.subsequence)
         if trial.later_hits or misses <= 1 or not self._acceptance.is_shaky:
             return 1
+        most = self._bench.rounds_of_a_question(trial.subsequence)
         return min(1 + ROUNDS_AS_ONE_MISS * misses, most)

@@ -61,6 +61,7 @@ _NOT_THE_SMALLEST = "a smaller lead could not be certified"
 _INCONCLUSIVE_TO_GIVE_UP = 40
 # The lead's certificate is begun while questions are still open, if it has this chance to stay.
 _CHANCE_FOR_A_BATCH = 0.6
+_SHARE_FOR_A_LONG_RESULT = 0.4  # of the budget
 
 
 class Limits(Struct, frozen=True):
@@ -95,7 +96,8 @@ class Search:
         self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
         self._bench.known_triggers = limits.known_triggers
         self._evidence = self._bench.first_rounds  # which has every replay
-        self._certifying = Certifying(self._bench, self.ledger, LONE_REPLAYS * limits.is_local)
+        lone_replays = LONE_REPLAYS * limits.is_local
+        self._certifying = Certifying(self._bench, self.ledger, lone_replays, limits.overlaps)
         self._deadline = Deadline(self._bench, self.ledger, self._certifying, limits.overlaps)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
@@ -133,6 +135,7 @@ class Search:
         free_slots = min(slots - len(ledger.running), most_replays - self._replays)
         scheduler = ReplayScheduler(self._bench, slots, free_slots)
         self._test_the_machine(lead, scheduler)
+        self._certifying.finish_a_first_batch(scheduler)
         if not lead.hits:
             entries = self._look_for_first_hit(lead, scheduler)
         elif reason is not None:
@@ -147,7 +150,11 @@ class Search:
             return SearchPlan(entries=entries)
         stop = self._overtaken(lead)
         self._unwanted.update(stop)
-        return SearchPlan([], scheduler.asks, stop, self._deadline.to_cut_short(self._left_s))
+        asks = scheduler.asks
+        if self._has_time_limit and self._bench.effort.are_starts_dear:
+            # A busy loop makes a replay three times as long. These load the cores for each other.
+            asks = [replace(each, has_rival=False) for each in asks]
+        return SearchPlan([], asks, stop, self._deadline.to_cut_short(self._left_s))
 
     def progress(self) -> SearchProgress:
         """What the search was doing when `plan` was last called, and the size of its best trace
@@ -168,12 +175,15 @@ class Search:
     def mind_the_time(self, budget_s: float, left_s: float, slots: int) -> None:
         """Stops the shrinking while there is still time to certify what has been found.
 
-        Half of the budget at most is set aside for that, unless a first result takes more.
+        Half of the budget at most is set aside for that, unless a first result takes more. A long
+        trace makes a poor result, so where starts are dear it is not worth even that much.
         """
         self._has_time_limit = True
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
-        if self.ledger.best is None and self._bench.lead.hits:
-            needed_s = max(needed_s, self._deadline.ample_batch_time_s(self._bench.lead, slots))
+        if self.ledger.best is None and (lead := self._bench.lead).hits:
+            needed_s = max(needed_s, self._deadline.ample_batch_time_s(lead, slots))
+            if self._bench.effort.are_starts_dear and lead.events > FEW_INPUTS:
+                needed_s = min(needed_s, _SHARE_FOR_A_LONG_RESULT * budget_s)
         # Time may have been short only for a long trace, which the search has since cut down.
         spare_s = left_s - needed_s - 3 * self._bench.pacing.empty_cost_s
         has_time_again = min(self._left_s, spare_s) > 0 and not self._unsealed
@@ -227,9 +237,15 @@ class Search:
     def _due_verdicts(self, lead: Trial) -> list[Sealed]:
         """Returns the verdicts of the batches that have ended.
 
-        No replay may follow a verdict. So a pass waits while the trace's rate is being measured.
+        No replay may follow a verdict. So a pass waits for the trace's lone replays, and while its
+        rate is being measured.
         """
-        verdicts = [sealed for each in self._unsealed.values() if (sealed := each.seal())]
+        verdicts = [
+            sealed
+            for each in self._unsealed.values()
+            if (sealed := each.seal())
+            if sealed.verdict != "certified" or not self._certifying.owes_lone_replays(each)
+        ]
         if not verdicts or self.is_wrapping_up or not lead.hits:
             return verdicts
         finalist = self._certifying.finalist(lead)
@@ -333,8 +349,11 @@ class Search:
                 return self._improve(lead, scheduler)
             return [] if is_open else self._finish(reason, lead)
         has_time = self._deadline.time_to_certify_s(trial, self._slots) <= self._left_s
+        # Where starts are dear, no time has been set aside for measurements.
+        has_time &= self._left_s == math.inf or not self._bench.effort.are_starts_dear
         if not has_time:
             self._certifying.ask_for_batch(trial, scheduler)
+            self._busy(_CERTIFYING, trial)
         if not (has_time and (count := self._certifying.tries_before_batch(trial))):
             return self._conclude(trial, scheduler, reason) if trial.has_batch or has_time else []
         # Most bugs need no seed, and one replay shows whether this one can be measured without.

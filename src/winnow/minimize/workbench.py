@@ -30,7 +30,7 @@ from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, Acceptance
 from winnow.minimize.evidence.explanations import RateExplanations, record_of
 from winnow.minimize.evidence.ingredients import Ingredients
 from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE, rate_of
-from winnow.minimize.evidence.repeating import rounds_of_a_result
+from winnow.minimize.evidence.repeating import RoundCosts, rounds_of_a_result
 from winnow.minimize.evidence.sharing import Shared, shared_by_the_hits
 from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Evidence, Trial
 from winnow.minimize.outline import Outline
@@ -58,6 +58,7 @@ class Workbench:
         self.effort = effort_for(outline)
         self.outline = outline
         self.pacing = Pacing(outline)
+        self._round_costs = RoundCosts()
         self.candidates = Candidates(outline)
         self.first_rounds = Evidence(self.candidates, SlipGuard(outline, self._staged))
         rounds_of = partial(rounds_of_a_result, self.first_rounds)
@@ -94,6 +95,7 @@ class Workbench:
             self._forget_conclusions()
 
     def _learn(self, played: Subsequence, attempt: Attempt) -> None:
+        self._round_costs.learn(played, attempt)
         if played.repeat == 1:
             self.pacing.learn(played, attempt)
         else:
@@ -251,6 +253,12 @@ class Workbench:
         if count < 3 or not candidate.inputs or self.are_rounds_in_vain:
             return 1
         return count if can_repeat(self.candidates.lines_of(candidate).values()) else 1
+
+    def rounds_of_a_question(self, candidate: Subsequence) -> int:
+        """The same, for a replay that may as well start afresh if rounds are slow."""
+        most = self.most_rounds(candidate)
+        is_dear = self.effort.are_starts_dear
+        return min(most, self._round_costs.worth_a_start(candidate)) if is_dear else most
 
     def groups_of(self, lead: Trial) -> InputGroups:
         is_noisy = bool(self.acceptance.helpers) or self.acceptance.rate < DEPENDABLE.bad

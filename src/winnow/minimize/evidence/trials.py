@@ -107,6 +107,11 @@ class Trial:
         return self.tries - self.hits
 
     @property
+    def has_missed_cleanly(self) -> bool:
+        """Whether a replay of it has missed with no other violation to explain that."""
+        return any(each.outcome == "missed" and not each.violation for each in self.attempts)
+
+    @property
     def tries(self) -> int:
         if self.hits:
             return len(self.attempts)

@@ -6,13 +6,14 @@ search can be resumed.
 
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from winnow.minimize.certificate import build_result, verified
 from winnow.minimize.entries import (
     ALONE,
+    BATCH_SIZE,
     HITS_TO_CERTIFY,
     Certificate,
     Ended,
@@ -23,6 +24,7 @@ from winnow.minimize.entries import (
     Reported,
 )
 from winnow.minimize.ledger import LedgerError, SearchLedger
+from winnow.minimize.local.cores import CoreMeter, slots_for
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.run_counter import RunCounter
@@ -73,6 +75,9 @@ class Driver:
         self._out = out
         self._crowding = Crowding()
         self._sleepers = Sleepers(search.outline.grace_s)
+        self._meter = CoreMeter()
+        self._room = 0  # for so many replays, when the cores were last looked at
+        self._widest = 0  # the most that have had a core each
         # False if a budget or inconclusive replays ended the search. It can then be carried on.
         self.ran_to_its_end = True
         # The result that is in the output file, which an earlier search may have left there.
@@ -88,23 +93,35 @@ class Driver:
         self.counter.claim(self._ledger.replays)
         with closing(self._pool), closing(self.counter):
             while self._ledger.finished is None:
-                slots = self._crowding.slots(jobs)
+                asleep = self._sleepers.asleep(self._ledger.running, time.monotonic())
+                slots = self._slots(jobs, len(asleep))
                 if budget_s is not None:
                     left_s = budget_s - (time.monotonic() - began_s) - _TIME_TO_STOP_S
-                    self._search.mind_the_time(budget_s, left_s, slots)
-                if self._search.limits.overlaps:
-                    slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
+                    usual_slots = self._crowding.slots(max(jobs, self._widest))
+                    self._search.mind_the_time(budget_s, left_s, usual_slots)
                 self._search.repetitions = max(self.counter.runs - self._ledger.replays, 0)
                 plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
                 for number in plan.cut_short:
                     enough_marker(self._folder.log_path(number)).touch()
-                self._start(with_room_for_lone_replays(plan.start, self._ledger))
+                self._start(with_room_for_lone_replays(plan.start, self._ledger, asleep))
                 watch()
                 if not (plan.entries or plan.stop):
                     self._collect()
         self._hand_over()
+
+    def _slots(self, jobs: int, asleep: int) -> int:
+        """More than `jobs` replays may run while some sleep or cores are idle."""
+        slots, ledger, cores = self._crowding.slots(jobs), self._ledger, self._meter.cores
+        if not self._search.limits.overlaps:
+            return slots
+        if (idle_cores := self._meter.idle_cores()) is not None:
+            running = [each.running[number] for number, each in ledger.running.items()]
+            in_real_time = sum(ledger.needs_real_time(each.in_batch) for each in running)
+            self._room = slots_for(idle_cores, cores, len(running), min(in_real_time, BATCH_SIZE))
+            self._widest = max(self._widest, min(len(running), cores))
+        return max(slots + asleep, self._crowding.slots(self._room))
 
     def _hand_over(self) -> None:
         """If no shortened trace failed reliably enough to be a result, writes the smallest failing
@@ -153,7 +170,7 @@ class Driver:
             log = self._folder.log_path(number)
             real_time = self._ledger.needs_real_time(ask.in_batch)
             self._pool.start(number, ask.subsequence, log, ask.limit_s, real_time, ask.has_rival)
-            if real_time:
+            if real_time and self._search.limits.overlaps:
                 self._sleepers.note_start(number, ask.subsequence, time.monotonic())
 
     def _stop(self, numbers: list[int]) -> None:
@@ -197,13 +214,16 @@ class Driver:
         self.result = certificate
 
 
-def with_room_for_lone_replays(asks: list[Ask], ledger: SearchLedger) -> list[Ask]:
-    """Leaves out the replays that must not start yet, so that some can run alone."""
+def with_room_for_lone_replays(
+    asks: list[Ask], ledger: SearchLedger, asleep: Collection[int]
+) -> list[Ask]:
+    """Leaves out the replays that must not start yet, so that some can have the cores alone."""
     running = [each.running[number] for number, each in ledger.running.items()]
     if any(each.kind == ALONE for each in running):
         return []
     lone = [each for each in asks if each.kind == ALONE]
-    return lone[: 0 if running else 1] if lone else asks
+    is_busy = any(each.number not in asleep for each in running)
+    return lone[: 0 if is_busy else 1] if lone else asks
 
 
 def _earlier_result(out: Path, original: Original) -> Certificate | None:

@@ -27,9 +27,9 @@ class Sleepers:
         """Learns for how long a trace keeps the CPU busy, from a replay of it that reproduced the
         bug.
 
-        Once any replay has been short of CPU, no more are made to overlap.
+        Once a replay in real time has been short of CPU, no more are made to overlap.
         """
-        self._has_starved |= attempt.was_starved
+        self._has_starved |= attempt.was_starved and not attempt.skipped_s
         if attempt.outcome == "reproduced" and attempt.skipped_s:
             # Its race may not be decided until the violation shows, some time after the last input.
             until_last_input_s = attempt.seconds + max(attempt.skipped_s - self._grace_s, 0)
@@ -42,6 +42,7 @@ class Sleepers:
         if awake_for_s := self._awake_for_s.get(subsequence.identity()):
             self._asleep_from_s[number] = now_s + awake_for_s
 
-    def spare_slots(self, running: Collection[int], now_s: float) -> int:
-        asleep = sum(self._asleep_from_s.get(number, now_s) < now_s for number in running)
-        return 0 if self._has_starved else min(asleep, BATCH_SIZE - 1)
+    def asleep(self, running: Collection[int], now_s: float) -> list[int]:
+        """Those that lend their slots, and that a lone replay need not wait for."""
+        numbers = [each for each in running if self._asleep_from_s.get(each, now_s) < now_s]
+        return [] if self._has_starved else numbers[:BATCH_SIZE]

@@ -43,7 +43,7 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     first, second = (written, recorded) if is_by_chance else (recorded, written[:1])
     in_turns = *first[:3], *second[:1], *first[3:6], *second[1:2], *first[6:], *second[2:]
     for candidate in chain(in_turns, further):
-        rounds = min(_ROUNDS_OF_A_GUESS, bench.most_rounds(candidate)) if is_dear else 1
+        rounds = min(_ROUNDS_OF_A_GUESS, bench.rounds_of_a_question(candidate)) if is_dear else 1
         kind = OWN_WORDS if candidate in written else ""
         yield Proposal(overlapped(candidate), chance, tries=1, rounds=rounds, kind=kind)
     quick = bench.evidence.trial(overlapped(whole.subsequence))

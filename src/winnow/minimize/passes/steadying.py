@@ -58,7 +58,9 @@ def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if is_swamped:
         candidate = replace(candidate, style="written", orderings=None)
     forms = [*lucky_rounds(bench, lead), *stronger(bench, candidate)]
-    forms += longer_outages(bench, lead) if is_shaky else ()
+    # Where starts are dear, the few replays that there are go to cutting a long trace.
+    if is_shaky and (lead.size.inputs <= FEW_INPUTS or not bench.effort.are_starts_dear):
+        forms += longer_outages(bench, lead)
     if is_shaky and lead.size.inputs <= FEW_INPUTS:
         # The first form of these inputs that hit has all that has been left out since.
         first = min(bench.acceptance.forms, key=lambda each: each.first_hit_rank)
