@@ -73,8 +73,9 @@ def test_a_trace_that_has_missed_alone_must_hit_alone_as_often_as_a_batch_must()
     assert [each.outcome for each in alone] == ["missed"] + ["reproduced"] * 3
 
 
-def test_one_machine_runs_two_replays_alone_with_time_skipped_and_a_batch_side_by_side() -> None:
-    run = SkippingRun(planted("dear, sure", 1), 1, limits=Limits(topology=False, is_local=True))
+def test_with_fixed_jobs_two_replays_run_alone_with_time_skipped_before_the_batch() -> None:
+    limits = Limits(topology=False, is_local=True, overlaps=False)
+    run = SkippingRun(planted("dear, sure", 1), 1, limits=limits)
     last = [(it.kind, it.in_batch) for it in ending_of(run) if it.in_batch or it.kind == ALONE]
     assert last == [(ALONE, False)] * 2 + [("", True)] * 5
 
