@@ -83,6 +83,10 @@ class Story:
         self._records.append(events.Caught(self._now_us, self._inputs - 1, len(self._records) - 1))
         return self
 
+    def reconnect(self, switch: int) -> "Story":
+        self._records.append(events.Connection(self._tick(), switch, 0, True))
+        return self
+
     def wait(self, seconds: float) -> "Story":
         self._tick(seconds)
         return self

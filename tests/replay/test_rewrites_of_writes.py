@@ -24,6 +24,12 @@ def test_a_break_in_an_earlier_burst_is_not_taken_for_the_accident() -> None:
     assert "news-during-a-write" in forms and "unsent-write" not in forms
 
 
+def test_a_break_is_the_accident_if_the_controller_called_again_only_in_the_last_burst() -> None:
+    story = Story(ON_P4RUNTIME).do(SETTLE, EARLIER, RESET, SETTLE, DOWN, Line("link-up", a=1, b=4))
+    forms = story.reconnect(3).ending_in(*DEAD_LINK)
+    assert "unsent-write" in forms and "news-during-a-write" not in forms
+
+
 def test_a_reboot_loses_a_write_only_if_the_switch_keeps_the_rest() -> None:
     inputs = SETTLE, DOWN, Line("switch-down", switch=3), Line("switch-up", switch=3)
     for target, is_offered in ((replace(ALONE, gnmi=GnmiSpec()), True), (ON_P4RUNTIME, False)):

@@ -17,6 +17,7 @@ from itertools import combinations
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, before
+from winnow.trace.events import Connection
 from winnow.trace.scenarios.kinds import plain_kind_of
 from winnow.trace.scenarios.lines import SETTLE, Selector
 
@@ -24,9 +25,12 @@ _MOST_CHANGES = 3
 
 
 def unanswered_write(recording: FailedRun) -> Iterator[Rewrite]:
-    """Offers the second accident if the last burst has it, and otherwise the first."""
+    """Offers the second accident if a suspect's connection broke in the last burst, and otherwise
+    the first. To offer both would find whichever bug is the commoner.
+    """
     if recording.target.protocol.answers_writes and _suspects(recording):
-        yield from list(_unsent_write(recording)) or _news_during_a_write(recording)
+        breaks = _fresh_breaks(recording)
+        yield from _unsent_write(recording, breaks) if breaks else _news_during_a_write(recording)
 
 
 def _suspects(recording: FailedRun) -> set[int]:
@@ -43,12 +47,21 @@ def _may_lose_a_write(recording: FailedRun, step: PastInput) -> bool:
     return is_break and (step.is_at_master or not recording.has_masters)
 
 
-def _unsent_write(recording: FailedRun) -> Iterator[Rewrite]:
+def _fresh_breaks(recording: FailedRun) -> list[PastInput]:
+    """A break lasts until the controller calls again, which may be after a settle."""
     suspects, last_burst = _suspects(recording), recording.steps[-1].burst
-    for fault in recording.recent:
-        is_fresh = (fault.recovery or fault).burst == last_burst
-        if not (is_fresh and fault.line.switch in suspects and _may_lose_a_write(recording, fault)):
-            continue
+    began = next(each.position for each in recording.steps if each.burst == last_burst)
+    called = {it.switch for it in recording.trace.records[began:] if type(it) is Connection}
+    return [
+        fault
+        for fault in recording.recent
+        if (fault.recovery or fault).burst == last_burst or fault.line.switch in called
+        if fault.line.switch in suspects and _may_lose_a_write(recording, fault)
+    ]
+
+
+def _unsent_write(recording: FailedRun, breaks: list[PastInput]) -> Iterator[Rewrite]:
+    for fault in breaks:
         changes = (it for it in recording.met_by(fault) if it.is_change)
         # A switch's own reboot brings it no write.
         others = [it for it in changes if it.line.port or it.line.switch != fault.line.switch]
