@@ -358,3 +358,14 @@ def test_a_move_whose_replication_was_dropped_gets_time_to_spread_before_the_nex
     bursts = run(1, generate("ring:8"), count=600, answer=answer)
     risky = [burst for burst in bursts if {"drop", "host-move"} <= {line.do for line in burst}]
     assert risky and all(burst[-1].wait_s >= TARGET.check.grace_s / 2 for burst in risky)
+
+
+def test_nothing_stays_held_while_a_move_gets_time_to_spread() -> None:
+    def answer(line: Line, time_us: int) -> Iterator[Record]:
+        yield Message(time_us + 1000, ~0, ~1, b'{"type": "moved"}', -1, Fate.DELIVERED)
+
+    bursts = run(1, generate("ring:8"), count=3000, answer=answer)
+    kinds = ([line.do for line in burst] for burst in bursts)
+    risky = [each for each in kinds if {"drop", "host-move"} <= {*each}]
+    held = [each for each in risky if each.count("hold") > each[:-2].count("release")]
+    assert held and all(each[-2:] == ["release", "settle"] for each in held)

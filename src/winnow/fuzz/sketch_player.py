@@ -182,6 +182,8 @@ class SketchPlayer:
         elif not self._holds and timing.wait_s < self._target.check.grace_s / 20:
             timing = SETTLE
         if self.announcements.may_be_known_to_one_replica:
+            if self._holds:  # held for that long, heartbeats could depose the one that knows
+                self._add(replace(timing, do="release", selector=Selector()))
             timing = replace(SETTLE, wait_s=self._target.check.grace_s / 2)
         if self._burst:
             self._add(timing)
