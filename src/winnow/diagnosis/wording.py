@@ -46,6 +46,7 @@ _HARMS = {
     "not-passed-on": "a frame that the controller does not pass on",
     "drop-entry": "a flow entry that drops frames",
     "not-forwarded": "a kernel that drops packets in spite of its route",
+    "kept-by-forwarder": "a forwarder that drops packets",
     "no-gateway": "a router that ignores its hosts' ARP requests",
     "no-host-route": "a host that lacks a route",
 }

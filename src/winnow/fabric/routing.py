@@ -72,6 +72,8 @@ class RoutedNetwork(Network):
     read_routes: Callable[[int], list[KernelRoute]]
     forward: Callable[[int, int, Frame], list[Copies]]  # the ways in which a frame's flows go
 
+    has_forwarders = False  # programs, which forward by tables that Winnow cannot read
+
     def __init__(self, topology: Topology, ipv6: Mapping[str, bytes] | None = None) -> None:
         """`ipv6` has each host's address of that kind, by its other one, if any is needed."""
         self.ipv6 = ipv6 or {}
@@ -134,7 +136,7 @@ class RoutedNetwork(Network):
 
     def routes_of(self, switch: int) -> list[KernelRoute]:
         if switch not in self._routes:
-            routes = self.read_routes(switch)
+            routes = [] if self.has_forwarders else self.read_routes(switch)
             self._routes[switch] = sorted(routes, key=lambda it: (-it.prefix_bits, it.metric))
         return self._routes[switch]
 
@@ -241,9 +243,11 @@ class _Router:
             dropped = "no-gateway"
         elif not exits:
             exits = [(port, frame) for port in self._dead_ends_of(route)[-1:]]
+        if network.has_forwarders and not (exits or dropped):
+            dropped = "kept-by-forwarder"
         if not (exits or dropped):
             dropped = "no-entry" if not route else "not-forwarded" if route.ports else "drop-entry"
-        is_unexplained = dropped in ("not-forwarded", "no-gateway")
+        is_unexplained = dropped in ("not-forwarded", "kept-by-forwarder", "no-gateway")
         if is_unexplained and frame.headers not in network.to_be_blocked:
             network.unexplained_losses.add((self._number, in_port, frame))
         exits = [(port, self._as_it_leaves(port, copy)) for port, copy in exits]

@@ -35,6 +35,7 @@ _FATES = {
     "not-delivered": "does not reach {place}, though the entries lead there (a meter may drop it)",
     "drop-entry": "is dropped by an entry at {place}",
     "not-forwarded": "is dropped by the kernel of {place}, though that has a route for it",
+    "kept-by-forwarder": "is not sent on by the forwarder of {place}",
     "no-gateway": "is never sent, since {place} ignores its sender's ARP requests",
     "no-host-route": "is never sent to {place}, since its sender has no route for it",
     "ingress-port": "is sent back out of the port that it came in by at {place}, which drops it",

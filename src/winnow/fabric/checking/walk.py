@@ -39,6 +39,7 @@ LOSSES = (
     "not-passed-on",
     "drop-entry",
     "not-forwarded",
+    "kept-by-forwarder",
     "no-gateway",
     "no-host-route",
     "ingress-port",

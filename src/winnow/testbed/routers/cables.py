@@ -16,6 +16,7 @@ one machine, so that no IGP finds neighbours there, and Winnow answers its ARP r
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import filterfalse
 from socket import IPPROTO_ICMP, IPPROTO_ICMPV6, inet_aton
 from threading import RLock
 
@@ -50,6 +51,10 @@ _LOST_FRAMES = (
     "Winnow has lost frames that the routers sent, since they came too fast or a router had "
     "switched a port's offloads on"
 )
+_RESTLESS = (
+    "the forwarder of router {} did not go to sleep, so Winnow cannot tell what it does with a "
+    "packet (have it wait for packets, and not poll)"
+)
 _LATE_ANSWER = (
     "router {} answered a host's ARP request after Winnow had taken it for ignored (Winnow follows "
     "only what a kernel answers at once)"
@@ -58,6 +63,8 @@ _LATE_ANSWER = (
 
 class Cables:
     on_frame: Callable[[Place, bytes, Packet | None], None]
+    # If a program forwards the frames, this waits for one router's, and says if it has finished.
+    await_forwarder: Callable[[int], bool] | None = None
 
     def __init__(
         self,
@@ -186,7 +193,7 @@ class Cables:
             self._tap.send(place, question)
             self._take(self._tap.frames())
             if not self._answer:
-                self._await_the_kernels(_MOST_ROUNDS_OF_A_QUESTION if self._is_lab else 3)
+                self._await_the_kernels(place[0], _MOST_ROUNDS_OF_A_QUESTION if self._is_lab else 3)
             self._is_asking = False
             return self._answer
 
@@ -223,8 +230,8 @@ class Cables:
             self._caught = []
             self._tap.send(entry, probe[: -len(PROBE_END)] + self._awaited_end)
             self._take(self._tap.frames())
-            if not self._caught or self._unsent:
-                self._await_the_kernels()
+            if not self._caught or self._unsent or self.await_forwarder:
+                self._await_the_kernels(entry[0])
             if not self._caught and any(
                 asked for at, asked in self._questions.items() if at[0] == entry[0]
             ):
@@ -232,11 +239,16 @@ class Cables:
             self._awaited_end = b""
             return self._caught
 
-    def _await_the_kernels(self, rounds: int = 3) -> None:
+    def _await_the_kernels(self, router: int, rounds: int = 3) -> None:
         """The router may first have to ask for its neighbour, and to get the answer."""
         for _ in range(rounds):
+            busy = {router, *(entry[0] for entry, _ in self._unsent)}
             self.flush()
             self._take(self._tap.frames_under_way())
+            if self.await_forwarder and not self._late_probe:
+                for restless in filterfalse(self.await_forwarder, busy):
+                    self._late_probe = _RESTLESS.format(restless)
+                self._take(self._tap.frames_under_way())
             if not self._unsent:
                 return
 
@@ -253,7 +265,7 @@ class Cables:
         elif place[0] not in self.have_asked_in_vain:
             self._late_probe = self._late_probe or (
                 f"router {place[0]} sent a host's packet on after Winnow had taken it for lost "
-                "(Winnow follows only what a kernel forwards at once, and unencrypted)"
+                "(Winnow follows only what a kernel or a `forwarder` sends on at once, unencrypted)"
             )
 
     @property

@@ -166,7 +166,7 @@ def _require_usable_ports(plan: RouterPlan) -> None:
 
 
 def fill_in_files(
-    templates: dict[str, str], plans: list[RouterPlan], layout: Layout
+    templates: dict[str, str], plans: list[RouterPlan], layout: Layout, topology: Topology
 ) -> list[dict[str, str]]:
     """Returns the text of each file for each router."""
     from jinja2 import StrictUndefined
@@ -179,7 +179,7 @@ def fill_in_files(
         group: [each for each in plans if layout.groups[each.switch] == group]
         for group in ("", *layout.target.machines)
     }
-    of_all = {"routers": groups.pop(""), "machines": groups}
+    of_all = {"routers": groups.pop(""), "machines": groups, "hosts": topology.hosts}
     files: list[dict[str, str]] = [{} for _ in plans]
     for name, text in templates.items():
         try:

@@ -179,6 +179,8 @@ class Probes:
         is_on_link = any(_mac_of(it.mac) == mac for it in self._wiring.hosts.values())
         if (own := self._lab_hosts.get(self._wiring.host_at[place].name)) and own.routes:
             is_on_link = next_hop == self._network.destination_of(frame)
+        if self._cables.await_forwarder and (is_on_link or not next_hop):
+            return mac  # which is that of its subnet's gateway, if the topology has one
         if is_on_link and self._kernels[place[0]].bridges(place[1]):
             return mac
         if (

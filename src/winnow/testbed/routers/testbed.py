@@ -11,6 +11,7 @@ from contextlib import closing, nullcontext
 from functools import partial
 from pathlib import Path
 from socket import AF_NETLINK, NETLINK_ROUTE
+from time import monotonic, monotonic_ns, sleep
 
 from winnow.fabric.routing import RoutedNetwork
 from winnow.fabric.wiring import Place
@@ -39,6 +40,7 @@ from winnow.trace.targets.target import Target
 
 _PROBINGS_IN_GRACE, _MOST_OF_THE_TIME = 8, 0.1
 _LONGEST_WAIT_FOR_A_KERNEL_S = 10.0  # after the last change to one
+_LOOKS_APART_S = 0.0001
 _LIMITED = (
     "That may be only because router {} limits the rate of packets, and Winnow sends its own at "
     "once (lift that limit, or take that kind of packet out of `traffic`)"
@@ -83,13 +85,17 @@ class RouterTestbed(Testbed):
         self._route_log = RouteLog(self.topology, self._ipv6.values())
         self._probed_anew_at_s = 0.0
         self._limited: tuple[int, int | None] = -1, None  # a revision, and the router found then
+        self._forwarder = self.target.routers.forwarder if self.target.routers else ""
+        self._probed_at_record = 0
         super().__post_init__()
         self.write_templates(self.target, Path)
         self._follow_the_network()
 
     def write_templates(self, build: Target, place_of: Callable[[str], Path]) -> None:
         plans = [kernel.plan for kernel in self._kernels.values()]
-        texts = fill_in_files(build.routers.files if build.routers else {}, plans, self.layout)
+        texts = fill_in_files(
+            build.routers.files if build.routers else {}, plans, self.layout, self.topology
+        )
         for plan, files in zip(plans, texts, strict=True):
             folder = place_of(self.machines[plan.switch].main.placeholders["state_dir"])
             for name, text in files.items():
@@ -127,11 +133,23 @@ class RouterTestbed(Testbed):
         except OSError as error:
             raise testbed_failure(f"the routers' networks cannot be made: {error}") from error
         self._cables = Cables(tap, self.network, self.poller, plans.values(), bool(lab))
+        self._cables.await_forwarder = self._await_forwarder if self._forwarder else None
+        self.network.has_forwarders = bool(self._forwarder)
         self.network.read_routes = lambda switch: self._kernels[switch].routes()
         self._probes = Probes(self._cables, self._kernels, self.network, lab.hosts if lab else ())
         self.network.forward = self._probes.forward
         wiring = RouterWiring(addresses, self.exchange, self._cables, self._kernels)
         return resources.enter_context(closing(wiring))
+
+    def _await_forwarder(self, switch: int) -> bool:
+        """A frame wakes its reader at once, so one that sleeps has dealt with all that it got."""
+        member = self.machines[switch].members.get(self._forwarder)
+        give_up_at_s = monotonic() + min(self.target.check.grace_s, _LONGEST_WAIT_FOR_A_KERNEL_S)
+        while member and not member.is_idle(monotonic_ns()):
+            if monotonic() > give_up_at_s:
+                return False
+            sleep(_LOOKS_APART_S)
+        return True
 
     def _read_news(self, switch: int) -> None:
         if self._kernels[switch].read_news():
@@ -161,6 +179,8 @@ class RouterTestbed(Testbed):
             self._follow_the_network()
         if self.now_s - self._probed_anew_at_s >= self._probings_apart_s:
             self._probe_anew()
+        elif self._forwarder and self._probed_at_record != self.recording.next_position:
+            self._probe_anew()  # any event may change its tables, of which it gives no news
         self.wiring.tend_streams()
         return super().tend(flushes=flushes)
 
@@ -184,6 +204,7 @@ class RouterTestbed(Testbed):
     def _probe_anew(self) -> None:
         """A kernel gives no news of its filters, so what probes have shown is soon forgotten."""
         self._probed_anew_at_s, self._probes.took_s = self.now_s, 0.0
+        self._probed_at_record = self.recording.next_position
         self.network.forget_ways(list(self._plans))
 
     def run_command_of(

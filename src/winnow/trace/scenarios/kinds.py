@@ -110,6 +110,7 @@ KINDS: dict[Action, InputKind] = {
         simpler=("link-down", "link-silent"),
         weight=0,
         lasts="burst",
+        upsets=True,
         variety_of="link-down",
     ),
     "link-move": _of_a_link(

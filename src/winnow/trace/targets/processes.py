@@ -115,6 +115,7 @@ class RoutersSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     nodes: dict[
         str, NodeSpec
     ] = {}  # by name. With these, the routers give themselves their addresses
+    forwarder: str = ""  # a process that forwards the hosts' packets in the kernel's place
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -68,6 +68,9 @@ def check_routers(target: Target) -> None:
             keys = ("process", index, "ports", name)
             raise FlawError(keys, f'a router\'s port "{name}" needs its number ({remedy})')
     _check_nodes(target)
+    if forwarder := target.routers.forwarder:
+        names = [each.name for each in target.processes if not each.on]
+        check_choice(forwarder, names, "the routers have no process {}", ("routers", "forwarder"))
     if "one-master" in target.check.invariants:
         raise FlawError(("check", "invariants"), 'routers have no master (remove "one-master")')
     if BROADCAST in target.check.traffic:

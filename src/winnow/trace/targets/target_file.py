@@ -243,7 +243,7 @@ def _target_of(document: _Document, path: Path) -> Target:
             name: node_of(table, folder, ("routers", "nodes", name), document.seeds)
             for name, table in routers.nodes.items()
         }
-        settings["routers"] = RoutersSpec(routers.files, routers.scratch, nodes)
+        settings["routers"] = RoutersSpec(routers.files, routers.scratch, nodes, routers.forwarder)
     declared = document.check.declared + document.invariant
     invariants = document.check.invariants
     if document.check.outage_s and HITLESS not in invariants:
