@@ -28,7 +28,22 @@ The tokens and keys of the configuration are in no ledger until they are revoked
 
 An independent check then rotated the secrets between the backup and the revocation, and the revoked token came back. Secrets must be newer than the loss, and not only than the backup. So a backup also notes its farm's id, and a refused restore notes the secrets that it has doubted.
 
-**What it does not cover.** A backup of 984b4db8 has no such hash, and that of another farm has a different one. Tokens made by command are void then too, but those of the configuration work, as they do on any farm that starts on empty disks. `--go-on` gives up revocations like any other write that only absent stores hold. A cut-off store still trusts a machine's key for 30 s, so that workers outlast an election.
+**What it does not cover.** A backup of 984b4db8 has no such hash, and that of another farm has a different one. Tokens made by command are void then too, but those of the configuration work, as they do on any farm that starts on empty disks. A cut-off store still trusts a machine's key for 30 s, so that workers outlast an election.
+
+## When the ledger is lost
+
+That left a wrong answer: on a farm whose ledgers were all lost, a revoked token of the configuration worked again.
+
+| Option | Outcome |
+|---|---|
+| The configuration's tokens work only on the ledger that first saw them | Not built. Something outside the ledger must remember which that was, and it would shut out every worker of a farm on which nothing was revoked |
+| Keep the revocations in a blob too | Not built. A store's blobs and its ledger are on one disk |
+| **Each coordinator keeps the revocations that it has read in a file, and writes back those that the ledger lacks** | Chosen |
+
+A revocation is for good, and their order does not matter, so to add one again is always right, and no rule of the quorum changes. The coordinator that takes a revocation syncs its file before it answers, unless its disk takes over a second. The same rule covers `--go-on`, and a backup of 984b4db8.
+
+**What is left.** If the coordinators' folders are lost too, the farm has just the bytes of a new one, and nothing can tell. And the stores, or a coordinator with a new disk, know of a lost revocation only once one that remembers has started. `restore` still insists on new secrets, since it cannot see the coordinators' disks.
+`test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_disk` runs it on a real farm.
 
 ## Certificates
 

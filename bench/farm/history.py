@@ -1,4 +1,5 @@
-"""How soon a coordinator and a store start with many flooded nights behind them.
+"""How soon a coordinator and a store start with many flooded nights behind them, and how soon
+the API and the pages answer.
 
     python -m bench.farm.history --nights 180
 
@@ -9,32 +10,35 @@ The coordinator reads that file directly, so the network is left out.
 
 import argparse
 import asyncio
-import resource
+import os
 import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 from itertools import islice
 from pathlib import Path
 from unittest.mock import patch
 
+import httpx
 import msgspec
 from msgspec.structs import replace
 
-from bench.farm.rig import machine
+from bench.farm.rig import machine, memory_mib
 from tests.farm.simulation.test_night import _jobs
 from tests.farm.simulation.test_night_accounts import REQUEST, _ended, _start
 from tests.farm.simulation.test_packs import Flood
 from tests.farm.simulation.world import World
 from winnow.farm.bugs.records import BugEdit, BugFilter
+from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.app import make_app
 from winnow.farm.model.jobs import Job, job_id_for
 from winnow.farm.operate.folder_storage import FolderStorage
 from winnow.farm.records.catalog import ARCHIVED
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
-from winnow.farm.records.run_tally import tally_since
 from winnow.farm.scheduling.backlog import LISTED_SAMPLES, MOST_SAMPLES
 from winnow.farm.storage.access.calls import Read, Write
 from winnow.farm.storage.access.interface import EMPTY, Append, Page
@@ -47,6 +51,10 @@ from winnow.trace.targets.build import Build
 # A night's first 50 failures, and then one more from each of 250 machines.
 FAILURES_ONE_BY_ONE = 300
 RESULTS = 3 * LISTED_SAMPLES  # with the spot checks that are listed
+PATHS = (
+    *("/v1/bugs", "/v1/bugs/{bug}", "/v1/jobs", "/v1/jobs/{night}", "/metrics"),
+    *("/", "/bugs/{bug}", "/jobs", "/farm"),
+)
 
 Log = tuple[str, list[bytes]]
 
@@ -100,6 +108,8 @@ class _Templates:
                 yield f"job.{job}", [ARCHIVED + trace.encode()]
             else:
                 records = self._kinds["duplicate" if sample < 0 else "done"]
+                like = job_id_for(night, FAILURES_ONE_BY_ONE)
+                records = [replace(it, duplicate_of=it.duplicate_of and like) for it in records]
                 yield copied(records, job, part_of=night, trace=trace, unpacked_from="")
 
 
@@ -150,23 +160,34 @@ async def _start_up(folder: Path, *, from_checkpoint: bool) -> None:
     farm = Coordinator("bench", storage, 0.1, Limits())
     farm.catalog.load_checkpoint = partial(load_checkpoint, storage) if from_checkpoint else None
     await farm.triage.refresh()
-    started_s, lists_s = clock(), []
-    since_unix_s = next(farm.catalog.nights()).submitted_unix_s
-    for title in "ab":  # a decision has every bug summed up anew
-        asked_s = clock()
-        await farm.triage.refresh()
-        bugs, _ = (
-            farm.triage.bugs(since_unix_s, BugFilter()),
-            tally_since(farm.catalog, since_unix_s),
-        )
-        lists_s.append(clock() - asked_s)
-        await farm.triage.edit(bugs[0].bug, BugEdit(title=title), f"{time.time()}", "bench")
+    started_s, jobs = clock(), sum(farm.catalog.count_by_state().values())
     print(
-        f"{'with' if from_checkpoint else 'without'} a checkpoint: the store opens in "
-        f"{opened_s - began_s:.1f} s, the coordinator starts in {started_s - opened_s:.1f} s and "
-        f"{resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024} MiB, and lists the bugs in "
-        f"{max(lists_s):.2f} s; {machine()}"
+        f"{jobs:,} jobs, {'with' if from_checkpoint else 'without'} a checkpoint: the store opens "
+        f"in {opened_s - began_s:.1f} s, the coordinator starts in {started_s - opened_s:.1f} s "
+        f"and {memory_mib(os.getpid()):.0f} MiB; {machine()}"
     )
+    slowest_s = await _time_the_pages(farm)
+    print(", ".join(f"{path} {1000 * wait_s:.0f} ms" for path, wait_s in slowest_s.items()))
+
+
+async def _time_the_pages(farm: Coordinator) -> dict[str, float]:
+    """The slowest of three answers, each after a decision that has every bug summed up anew."""
+    app = make_app(farm, [Token("bench", "admin", "secret")], 2**20, "cookie")
+    night = next(farm.catalog.nights())
+    farm.storage.ledger.unix_s = lambda: night.ended_unix_s or 0.0  # type: ignore[method-assign]
+    asked_s = time.perf_counter()
+    names = {"bug": farm.triage.bugs(0, BugFilter())[0].bug, "night": night.job}
+    slowest_s = defaultdict(float, {"the first list": time.perf_counter() - asked_s})
+    headers, transport = {"Authorization": "Bearer secret"}, httpx.ASGITransport(app)
+    async with httpx.AsyncClient(transport=transport, headers=headers) as client:
+        for path in PATHS * 3:
+            began_s = time.perf_counter()
+            await farm.triage.edit(names["bug"], BugEdit(title=path), f"{time.time()}", "bench")
+            asked_s = time.perf_counter()
+            slowest_s["an edit"] = max(slowest_s["an edit"], asked_s - began_s)
+            (await client.get(f"http://farm{path.format(**names)}")).raise_for_status()
+            slowest_s[path] = max(slowest_s[path], time.perf_counter() - asked_s)
+    return slowest_s
 
 
 def main() -> None:

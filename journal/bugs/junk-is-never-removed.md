@@ -1,16 +1,18 @@
-# Junk that a workers' machine has written is never removed
+# Junk that a workers' machine had written was never removed
 
-**How it showed.** The documents admit it. A machine whose key was stolen can fill a tenth of each store's free room a day, and revoking it gives none of that back.
+**How it showed.** The documents admitted it. A machine whose key was stolen can fill a tenth of each store's free room a day, and revoking it gave none of that back.
 
 **Found by.** The project's own earlier notes.
 
 **Cause.** A store does not record who wrote a blob, and only traces that the ledger names are ever deleted.
 
-**Fix.** None yet. Backups now work out which blobs a ledger names, so a sweep of all the others was considered. It would delete what is promised to stay: the traces of a ledger that was set aside, those submitted after a backup that has been restored, and a finding that its worker has uploaded but not yet handed in. A safe sweep needs each store to record which machine wrote each blob. Even that is not enough: a replay's slim log names the blob of its controller's files only inside itself, so a sweep would have to read every log, or it would delete a part of a certificate.
+**Fix.** `winnow backup --reclaim`, at the third attempt, which is described last.
+
+**The first attempt.** Backups now work out which blobs a ledger names, so a sweep of all the others was considered. It would delete what is promised to stay: the traces of a ledger that was set aside, those submitted after a backup that has been restored, and a finding that its worker has uploaded but not yet handed in. A safe sweep needs each store to record which machine wrote each blob. Even that is not enough: a replay's slim log names the blob of its controller's files only inside itself, so a sweep would have to read every log, or it would delete a part of a certificate.
 
 A dry run of that sweep, on the farm of 8c64a323 that the tests keep, chose 10 of 131 blobs. One was the coordinators' checkpoint. So each blob that the list of names forgets, which now only goes unchecked, would be deleted.
 
-The sweep would also race with an upload of the same bytes. Only a trace has marks in the ledger that order the two. A build, a log or a controller's files could be saved, deleted, and then acknowledged. To rule that out takes a write to the ledger before every upload, and workers have no access to it. So this stays open: it costs room, within a quota, and the cure could cost data.
+The sweep would also race with an upload of the same bytes. Only a trace has marks in the ledger that order the two. A build, a log or a controller's files could be saved, deleted, and then acknowledged. To rule that out takes a write to the ledger before every upload, and workers have no access to it. So it stayed open: it costs room, within a quota, and the cure could cost data.
 
 **A second attempt** looked for a design with a full safety argument. The best gives each unnamed blob a trace's mark, dated when it is found, so that the retention deletes it. A blob would go only if no record named it then, none does a whole retention later, no store has been sent it in between, and the ledger was not taken back in between.
 
@@ -27,4 +29,26 @@ The fourth needs every path that names a blob to write a mark first, which adds 
 
 **Uploads that break off** leave nothing on a store: the draft in `blobs/arriving/` goes when the upload ends, or at the next start. A bucket needs the lifecycle rule that the manual names.
 
-**Test.** `tests/farm/records/test_trace_registry.py::test_junk_that_a_worker_has_written_goes_with_the_retention`, which is expected to fail.
+**The third attempt** looked first for a proof that a blob will never be named.
+
+| Design | Why not |
+|---|---|
+| Workers upload under a *provisional* generation that the ledger grants each day | It ends the race with the same bytes, and a ledger would delete only under its own grants. But a coordinator can read a pack, pause for longer than the retention, and then name it. And a store finds any generation but 0 only by listing a folder, which every read of a log would pay for |
+| A store marks each copy with the one machine that has sent it, and a revoked machine's unnamed copies go | The same pause. Repair also makes unmarked copies of junk that was sent to one store |
+| A coordinator promotes a worker's blob before it names it | A further call for each log, in every path that names a blob, and a path that forgets it loses data. A hostile machine hands its junk in as logs |
+
+There is no such proof while a process may pause between saving and naming, unless every name is a write ahead. **So the design that was built destroys nothing.** A backup has a checked copy of every listed blob already. `--reclaim` deletes from the stores only those, and only if two runs a day apart found them unclaimed.
+
+| What must stay | Why it does |
+|---|---|
+| A trace that is submitted or handed in at any moment | The deletion is a compare-and-set on the trace's marks. It loses to a `Saved`, and a later one saves the next generation |
+| A pack | No blob that begins like one is deleted |
+| What a ledger acknowledged before a restore or `--go-on` | Whatever is unclaimed at the first run after one stays for good |
+| A blob that a new kind of record names, as the checkpoint was | Any 64 hex digits count, anywhere in the ledger or in an archive of its logs. So does the part that a slim log names |
+| A log or a build that is named while it is being deleted | **It can leave the stores,** but not the backup. The command backs up again, and puts it back. If the name comes later still, or the command is killed, `winnow stores` says `LOST`, and the next run puts it back |
+
+The last row needs bytes that lay unclaimed for a day, and are named in just those moments. Nothing is moved while the backup lacks anything. One case is not covered: a farm that has lost every ledger and every coordinator's folder, but not its blobs, looks like a new one. If an operator reclaims there, the old traces are then only in that backup.
+
+The costs are that junk takes room in the backup until the operator begins a new one, and that each blob takes two marks in the ledger.
+
+**Tests.** `tests/farm/operate/test_reclaim.py`, on real stores. They replace an expected failure that wanted the retention to delete junk unasked.

@@ -465,7 +465,7 @@ async def test_a_restore_from_a_killed_stores_own_file_has_its_last_writes(
     kept = [shutil.copytree(each, tmp_path / each.parent.name) for each in ledgers]
     files = [next(each.glob("farm-*.sqlite")) for each in kept]
     drafts = [tmp_path / f"draft{number}" for number in range(len(files))]
-    assert max(head.version for head in map(backup._copy_ledger, files, drafts)) == version
+    assert max(head.version for head in map(backup.copy_ledger, files, drafts)) == version
 
 
 async def test_a_backup_is_not_put_beside_the_journal_of_another_ledger(

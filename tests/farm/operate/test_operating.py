@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -269,3 +270,31 @@ def test_new_work_is_refused_by_a_coordinator_to_which_three_blob_ports_are_sile
             return False
 
         wait_until(is_refused, 60)
+
+
+def test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_disk() -> None:
+    with local_farm(workers=0, coordinators=1) as rig:
+        config = rig.farm.config()
+        access = config.new_worker_access()
+
+        async def refusal_of_the_key() -> str:
+            async with connect_blobs(access) as blobs:
+                try:
+                    await blobs.put(b"junk")
+                except UnavailableError as error:
+                    return str(error)
+            return ""
+
+        _winnow(rig, "token", "revoke", "read")
+        _winnow(rig, "workers", "--revoke", access.password.partition(".")[0])
+        nodes = rig.farm.nodes()
+        rig.farm.retire(nodes)
+        for node in nodes:
+            if node.role == "store":
+                shutil.rmtree(rig.farm.folder_of(node.name))
+        # With this file, the coordinator would first wait for `winnow stores --go-on`.
+        next(rig.farm.folder.glob("nodes/*/ledger-floor-*")).unlink()
+        asyncio.run(readiness.bring_up(rig.farm, nodes))
+
+        assert _is_let_in(rig.client) and not _is_let_in(rig.new_client(config.token("read")))
+        wait_until(lambda: "has been revoked" in asyncio.run(refusal_of_the_key()), 30)

@@ -53,7 +53,7 @@ def test_a_backup_removes_only_the_drafts_that_winnow_made(tmp_path: Path) -> No
     for name in (".draft-notes", ".draft-abandoned"):
         (tmp_path / name).mkdir()
     mark_as_own(tmp_path / ".draft-abandoned")
-    with backup._scratch_in(tmp_path) as scratch:
+    with backup.scratch_in(tmp_path) as scratch:
         assert is_own(scratch)
     assert [each.name for each in tmp_path.iterdir()] == [".draft-notes"]
 

@@ -279,16 +279,3 @@ def test_a_trace_that_was_spared_is_judged_by_the_retention_that_holds_now() -> 
         assert await restarted.sweep(time.time() + 1) == 1
 
     asyncio.run(story())
-
-
-@pytest.mark.xfail(
-    reason="nothing removes a blob that no record names", strict=True, raises=AssertionError
-)
-def test_junk_that_a_worker_has_written_goes_with_the_retention() -> None:
-    async def story() -> None:
-        frontend, storage = _frontend()
-        junk = await storage.blobs.put(b"junk")
-        await frontend.registry.sweep(time.time() + 1)
-        assert junk not in storage.contents.blobs
-
-    asyncio.run(story())

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, NoReturn, TypeVar
 
 import typer
+from msgspec.structs import asdict
 
 from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.farm.config import Access, AnyConfig, is_loopback, load_config
@@ -13,6 +14,7 @@ from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.operate.backup import Transfer
+    from winnow.farm.operate.reclaim import Reclaimed
     from winnow.farm.storage.access.calls import Report
 
 app = typer.Typer()
@@ -264,6 +266,17 @@ def backup(
     dest: Annotated[Path, typer.Argument(metavar="FOLDER", help="A new one, or an old backup.")],
     folder: WhichFolder = None,
     config: WhichConfig = None,
+    # This frees the room of junk and abandoned uploads. It is off because the backup then has their
+    # only copy. Turn it on for a daily backup, or once a machine that was OVER QUOTA is revoked.
+    # See journal/bugs/junk-is-never-removed.md.
+    reclaim: Annotated[
+        bool,
+        typer.Option(
+            "--reclaim",
+            help="Then delete from the stores what no record names, if such a run has found that"
+            " over a day ago. The backup keeps it.",
+        ),
+    ] = False,
 ) -> None:
     """Copy a running farm's jobs, bugs, traces and logs to a folder.
 
@@ -272,8 +285,12 @@ def backup(
     missing or damaged.
     """
     from winnow.farm.operate.backup import back_up
+    from winnow.farm.operate.reclaim import back_up_and_reclaim
 
-    _tell_of("Backed up", run_on_the_stores(back_up(_access(folder, config), dest)))
+    access = _access(folder, config)
+    if reclaim:
+        _tell_of("Backed up", *run_on_the_stores(back_up_and_reclaim(access, dest)))
+    _tell_of("Backed up", run_on_the_stores(back_up(access, dest)))
 
 
 @app.command(epilog=example("winnow restore /mnt/backup --config coordinator.json"))
@@ -305,7 +322,7 @@ def restore(
     _tell_of("Restored", transfer)
 
 
-def _tell_of(done: str, transfer: "Transfer") -> NoReturn:
+def _tell_of(done: str, transfer: "Transfer", reclaimed: "Reclaimed | None" = None) -> NoReturn:
     lines = [
         f"{done} the ledger at version {transfer.version:,}, and {counted(transfer.blobs, 'blob')}"
         f" ({transfer.copied_bytes / 1e6:,.1f} MB copied)."
@@ -318,4 +335,11 @@ def _tell_of(done: str, transfer: "Transfer") -> NoReturn:
         lines += ["The ledger names these, and no copy of them was found:"]
         lines += [f"  {name}" for name in transfer.missing]
     status = Status.REFUSED if transfer.damaged or transfer.missing else Status.DONE
-    finish("\n".join(lines), transfer, status)
+    if reclaimed is None:
+        finish("\n".join(lines), transfer, status)
+    lines.append(
+        f"Moved {counted(reclaimed.moved, 'blob')} ({reclaimed.moved_bytes / 1e6:,.1f} MB)"
+        f" off the stores, and put {reclaimed.put_back:,} back. Another {reclaimed.waiting:,} must"
+        f" wait for a day, and {reclaimed.spared:,} stay since they may hold acknowledged traces."
+    )
+    finish("\n".join(lines), asdict(transfer) | {"reclaimed": reclaimed}, status)

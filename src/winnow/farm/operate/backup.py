@@ -4,6 +4,7 @@ A backup is a folder:
 
     ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
     secrets.sha256  the farm's id and a hash of its secrets, for credentials.py
+    unclaimed.json  what `--reclaim` has found and moved, for reclaim.py
     blobs/ab/ab...  every trace, log and build, each under its hash
 
 The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved
@@ -95,7 +96,7 @@ async def back_up(access: Access, folder: Path) -> Transfer:
             " this backup (choose another folder)"
         )
     access = await as_in_use(access)
-    with _scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
+    with scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
         try:
             await draft.open()
             async with (
@@ -124,7 +125,7 @@ async def back_up(access: Access, folder: Path) -> Transfer:
 
 
 @contextlib.contextmanager
-def _scratch_in(folder: Path) -> Iterator[Path]:
+def scratch_in(folder: Path) -> Iterator[Path]:
     """Keeps other backups out of the folder, since the slower one would replace the newer."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
@@ -208,11 +209,11 @@ class _Backup:
         await self._fetch_all(self._named.fleeting())
         await self._fetch_all(self._named.archives)
         for archive in self._named.archives & self._held - self._taken_in:
-            await asyncio.to_thread(self._named.read_archive, _path_in(self._folder, archive))
+            await asyncio.to_thread(self._named.read_archive, path_in(self._folder, archive))
             self._taken_in.add(archive)
         await self._fetch_all(logs := self._named.logs_of_replays())
         for log in logs & self._held - self._taken_in:
-            await asyncio.to_thread(self._named.read_log, _path_in(self._folder, log))
+            await asyncio.to_thread(self._named.read_log, path_in(self._folder, log))
             self._taken_in.add(log)
         await self._fetch_all(self._named.all())
 
@@ -220,8 +221,8 @@ class _Backup:
         await for_each({*blob_ids} - self._held - self._damaged - self._gone, self._fetch)
 
     async def _fetch(self, blob_id: str) -> None:
-        path, draft = _path_in(self._folder, blob_id), self._draft.path.with_name(blob_id)
-        if not await asyncio.to_thread(_is_sound, path):
+        path, draft = path_in(self._folder, blob_id), self._draft.path.with_name(blob_id)
+        if not await asyncio.to_thread(is_sound, path):
             try:
                 await _save(self._blobs.stream(blob_id), draft)
             except DamagedError:
@@ -243,7 +244,7 @@ def _still_wanted(blob_ids: Iterable[str], named: NamedBlobs) -> list[str]:
     return sorted(blob_id for blob_id in blob_ids if not named.is_given_up(blob_id))
 
 
-def _path_in(folder: Path, blob_id: str) -> Path:
+def path_in(folder: Path, blob_id: str) -> Path:
     return folder / "blobs" / blob_id[:2] / blob_id
 
 
@@ -306,7 +307,7 @@ async def restore(
     """
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
-        transfer = Transfer(_copy_ledger(source, backup.path).version)
+        transfer = Transfer(copy_ledger(source, backup.path).version)
         named = NamedBlobs()
         await asyncio.to_thread(named.read_ledger, backup.path)
         if named.newest_format > RECORD_FORMAT:
@@ -401,7 +402,7 @@ async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:
     return keys
 
 
-def _copy_ledger(source: Path, draft: Path) -> Head:
+def copy_ledger(source: Path, draft: Path) -> Head:
     """Copies a backup's SQLite file to `draft`, checks it, and returns how far its log had got.
 
     It checks a copy and leaves the backup untouched, because SQLite writes beside any file that it
@@ -449,7 +450,7 @@ async def _has_only_listed_workers(access: Access, writes: int) -> bool:
     return False
 
 
-def _is_sound(path: Path) -> bool:
+def is_sound(path: Path) -> bool:
     """Whether the file can be read, and its content has the hash that its name says."""
     with contextlib.suppress(OSError):
         return digest(manifest_of(path).encode()) == path.name

@@ -8,7 +8,7 @@ that names a blob must be added to these shapes.
 import contextlib
 import sqlite3
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -172,12 +172,10 @@ class NamedBlobs:
 
     def read_ledger(self, path: Path) -> None:
         """Takes in the rows that have been added since the last call. It blocks."""
-        query = "SELECT version, record FROM appends WHERE version > ? ORDER BY version"
-        with contextlib.closing(sqlite3.connect(path)) as database:
-            for version, record in database.execute(query, [self._read_up_to]):
-                write, self._read_up_to = msgspec.msgpack.decode(record, type=Write), version
-                self.newest_format = max(self.newest_format, write.format)
-                self.take(Append(write.log, version, write.entries))
+        for version, write in writes_in(path, self._read_up_to):
+            self.newest_format = max(self.newest_format, write.format)
+            self.take(Append(write.log, version, write.entries))
+            self._read_up_to = version
 
     def take(self, append: Append) -> None:
         """The appends that match one of NAMING_LOGS must come in the order of their versions."""
@@ -279,6 +277,14 @@ class NamedBlobs:
             self._named_by.setdefault(job, set()).update(_ids_among([entry.blob]))
         if entry.entry == "archived":
             self.archives |= _ids_among([entry.blob])
+
+
+def writes_in(ledger: Path, after: int = EMPTY) -> Iterator[tuple[int, Write]]:
+    """The writes in a ledger's file, with their versions. It blocks."""
+    query = "SELECT version, record FROM appends WHERE version > ? ORDER BY version"
+    with contextlib.closing(sqlite3.connect(ledger)) as database:
+        for version, record in database.execute(query, [after]):
+            yield version, msgspec.msgpack.decode(record, type=Write)
 
 
 def blobs_in_archive(packed: bytes) -> set[str]:

@@ -25,6 +25,7 @@ from winnow.farm.records.good_builds import GoodBuilds
 from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.run_tally import likeness_of
 from winnow.farm.records.shared_read import SharedRead
+from winnow.farm.records.squeezing import Squeezer
 from winnow.farm.storage.access.interface import (
     EMPTY,
     Append,
@@ -172,6 +173,7 @@ class Catalog:
         # version of its last record that changed more.
         self._counts: dict[tuple[str, int], int] = {}
         self._reads = SharedRead(self._read)
+        self._squeezer = Squeezer()
 
     async def refresh(self) -> None:
         await self._reads.join()
@@ -218,7 +220,8 @@ class Catalog:
             values.append(before)
         where = " AND ".join(conditions) or "1"
         query = f"SELECT job, record FROM jobs WHERE {where} ORDER BY first DESC LIMIT ?"
-        return self._database.execute(query, [*values, limit]).fetchall()
+        rows = self._database.execute(query, [*values, limit])
+        return [(job, self._squeezer.restore(kept)) for job, kept in rows]
 
     def jobs(self, **filters: str) -> Iterator[Job]:
         """Every job whose columns have these values, newest first."""
@@ -245,7 +248,7 @@ class Catalog:
         query = """SELECT record, last FROM jobs
             WHERE part_of = ? AND last > ? AND last <= ? ORDER BY last"""
         rows = self._database.execute(query, [night, after, self.read_up_to])
-        return [(_decoder.decode(record), version) for record, version in rows]
+        return [(_decoder.decode(self._squeezer.restore(kept)), version) for kept, version in rows]
 
     def ids_in(self, night: str, kind: str) -> list[str]:
         query = "SELECT job FROM jobs WHERE part_of = ? AND kind = ?"
@@ -394,12 +397,13 @@ class Catalog:
     def _look_up(self, job_id: str) -> tuple[bytes | None, int]:
         query = "SELECT record, last FROM jobs WHERE job = ?"
         row = self._database.execute(query, [job_id]).fetchone()
-        return (None, EMPTY) if row is None else (row[0], row[1])
+        return (None, EMPTY) if row is None else (self._squeezer.restore(row[0]), row[1])
 
     def _take(self, job: Job, record: bytes, version: int, first: int = EMPTY) -> None:
         """Caches a job's record, unless a newer one is cached already."""
         columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
-        row = [job.job, first or version, version, *columns, job.team, record]
+        kept = self._squeezer.squeeze(job, record)
+        row = [job.job, first or version, version, *columns, job.team, kept]
         build = job.replaying.build if job.replaying else None
         plans = [job.campaign.plan] if job.campaign else []
         plans += job.night.plans.values() if job.night else ()

@@ -28,6 +28,7 @@ from winnow.farm.model.pools import (
     voice_of,
 )
 from winnow.farm.records.catalog import append_settled
+from winnow.farm.records.revocations import RevocationLog
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
@@ -104,6 +105,7 @@ class Roster:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self.revoked = Revoked()
+        self.revocations = RevocationLog(ledger, REVOKED_LOG)
         # By name and machine, so that no machine can stand in for the workers of another.
         self._saved: dict[str, Presence] = {}
         self._heard: dict[str, tuple[Presence, float]] = {}
@@ -282,9 +284,8 @@ class Roster:
         await self._reads.join()
 
     async def _read(self) -> None:
-        page = await self._ledger.read(REVOKED_LOG, self._revoked_version)
-        self.revoked.read(page.entries)
-        self._revoked_version = page.version
+        entries, self._revoked_version = await self.revocations.read(self._revoked_version)
+        self.revoked.read(entries)
         page = await self._ledger.read(LOG, self._version)
         for entry in page.entries:
             change = msgspec.json.decode(entry, type=_Change)

@@ -22,6 +22,7 @@ from winnow.farm.model.jobs import NotFoundError
 from winnow.farm.model.teams import DEFAULT_TEAM, DEFAULT_WEIGHT
 from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.readable import encode_readable
+from winnow.farm.records.revocations import RevocationLog
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.storage.access.interface import EMPTY, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
@@ -123,6 +124,7 @@ class TokenBook:
     ) -> None:
         """`weights` is kept filled with the weight of each team that has ever had a token."""
         self._ledger = ledger
+        self.log = RevocationLog(ledger, LOG, lambda it: isinstance(_decoder.decode(it), _Revoked))
         self._rotation = rotation
         # By the hash of the secret, so that the time of a look-up tells an attacker nothing.
         self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
@@ -241,8 +243,8 @@ class TokenBook:
 
     async def _read(self) -> None:
         began_s = time.monotonic()
-        page = await self._ledger.read(LOG, self._version)
-        for entry in map(_decoder.decode, page.entries):
+        entries, version = await self.log.read(self._version)
+        for entry in map(_decoder.decode, entries):
             if isinstance(entry, _Weighed):
                 self.weights[entry.team] = entry.weight
                 continue
@@ -255,4 +257,4 @@ class TokenBook:
             self._revoked.add(entry.digest)
             if isinstance(entry, _Revoked):
                 self._finished_requests.add(entry.request)
-        self._version, self._read_s = page.version, began_s
+        self._version, self._read_s = version, began_s

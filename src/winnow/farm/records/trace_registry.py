@@ -159,6 +159,12 @@ class TraceRegistry:
         for generation in sorted({*doomed, bases[-1]}):
             await self._storage.blobs.delete(blob, generation)
 
+    async def delete_unless_saved(self, blob: str) -> bool:
+        """Deletes a blob that is no acknowledged trace. Returns False if it is, or becomes one."""
+        mark, version = await self.latest_mark(blob)
+        latest = Append(f"trace.{blob}", version, (msgspec.json.encode(mark or Deleting(0.0, 0)),))
+        return not isinstance(mark, Saved) and await self._delete(blob, latest)
+
     async def _read_cursor(self) -> None:
         page = await self._storage.ledger.read(CURSOR_LOG, self._cursor_version)
         self._cursor_version = page.version

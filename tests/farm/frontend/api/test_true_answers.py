@@ -115,9 +115,20 @@ def test_text_that_is_not_utf_8_is_bad_input(farm: Served) -> None:
 
 def test_the_catalog_of_jobs_needs_no_room_on_a_disk() -> None:
     ledger = MemoryStorage().ledger
-    jobs = (failure(f"job{number}", None, reason="x" * 100_000) for number in range(400))
+    jobs = (failure(f"job{at}", None, reason=os.urandom(100_000).hex()) for at in range(400))
     asyncio.run(save(ledger, *jobs))
     catalog, files_before = Catalog(ledger), set(Path("/proc/self/fd").iterdir())
     asyncio.run(catalog.refresh())
     assert set(Path("/proc/self/fd").iterdir()) <= files_before
     assert sum(catalog.count_by_state().values()) == 400
+
+
+def test_the_catalog_keeps_an_ended_job_in_less_room_than_its_record_takes() -> None:
+    ledger = MemoryStorage().ledger
+    jobs = [failure(f"job{number}", None, state="failed") for number in range(1000)]
+    asyncio.run(save(ledger, *jobs))
+    catalog = Catalog(ledger)
+    asyncio.run(catalog.refresh())
+    assert [*catalog.jobs()] == jobs[::-1]
+    records = catalog.records({}, None, -1)
+    assert len(catalog._database.serialize()) < sum(len(record) for _, record in records) / 2

@@ -230,6 +230,25 @@ async def test_a_move_is_committed_and_outlasts_restarts_of_the_original(six: Ri
     assert await entries_of(six) == ENTRIES
 
 
+async def test_a_store_that_has_moved_away_and_back_rejoins_on_its_disk_from_before(
+    six: Rig,
+) -> None:
+    await save_things(six)
+    six.back_up("store1")
+    for host in ("127.0.0.2", LOOPBACK):
+        await six.kill("store1")
+        first, *others = six.farm.config().store.access.stores
+        six.reconfigure(stores=(replace(first, host=host), *others))
+        six.start("store1")
+        await six.whole(*six.stores)
+    await six.kill("store1")
+    six.restore("store1")
+    six.start("store1")
+    await six.whole(*six.stores, timeout_s=60)
+    await six.kill("store2", "store3")
+    assert await entries_of(six) == ENTRIES
+
+
 async def test_stores_that_all_move_at_once_go_on_at_the_operators_word(six: Rig) -> None:
     """Their originals could be running as a farm of their own."""
     await save_things(six)

@@ -6,15 +6,19 @@ an answer to a call that names the machine's identity, and nobody makes such a c
 
 import asyncio
 import contextlib
+import logging
 import secrets
+import signal
 from pathlib import Path
 
 from winnow.farm.config import StoreAddress, host_and_port
 from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Report
-from winnow.farm.storage.access.members import save_members, saved_members
+from winnow.farm.storage.access.members import is_at, save_members, saved_members
 
 ASK_EVERY_S = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 class StorePlace:
@@ -50,6 +54,15 @@ class StorePlace:
     def is_a_voter(self) -> bool:
         return self._caller.members.lists(self.own) and not self._is_a_double
 
+    @property
+    def _has_missed_its_own_return(self) -> bool:
+        """Whether the record has this store at this host, under the identity of a later move."""
+        members = self._caller.members
+        if not members.has_issued(self.own):
+            return False
+        listed = members.named(self.own.name)
+        return len(listed.former_hosts) > len(self.own.former_hosts) and is_at(listed, self.own)
+
     def may_serve(self) -> bool:
         return self.has_asked and not self.objection
 
@@ -65,6 +78,9 @@ class StorePlace:
             # A disk that cannot be written is reported elsewhere, and this is tried again.
             with contextlib.suppress(OSError):
                 await self.save()
+                if self._has_missed_its_own_return:
+                    logger.warning("its disk is from before it moved away and back")
+                    signal.raise_signal(signal.SIGTERM)  # the watchdog starts it again
             self.has_asked = True
             await asyncio.gather(next_tick(ASK_EVERY_S), self.check_its_address())
 

@@ -1,0 +1,114 @@
+"""`winnow backup --reclaim` frees the room of what no record names, and of nothing else."""
+
+from collections.abc import AsyncIterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from bench.storage.rig import Rig, patiently, running_stores, until
+from tests.farm.operate.test_backup_faults import a_trace, holders, submit, winnow
+from tests.farm.operate.test_lost_blobs import has_bundle, send_bundle
+from winnow.farm.operate import reclaim
+from winnow.farm.operate.backup import back_up, path_in, restore
+from winnow.farm.operate.reclaim import Reclaimed
+from winnow.farm.packs.file import MAGIC as PACK_MAGIC
+from winnow.farm.records.trace_registry import Saved, TraceRegistry
+from winnow.farm.storage.access.interface import EMPTY
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def rig(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
+    monkeypatch.setattr(reclaim, "UNCLAIMED_FOR_S", 0.0)
+    async with running_stores(tmp_path / "farm") as running:
+        yield running
+
+
+async def _put(rig: Rig, data: bytes) -> str:
+    async with rig.client() as storage:
+        return await patiently(partial(storage.blobs.put, data))
+
+
+async def _get(rig: Rig, blob: str) -> bytes:
+    async with rig.client() as storage:
+        return await patiently(partial(storage.blobs.get, blob))
+
+
+async def _reclaim(rig: Rig, saved: Path) -> Reclaimed:
+    return (await reclaim.back_up_and_reclaim(rig.farm.config().store.access, saved))[1]
+
+
+async def test_junk_leaves_the_stores_a_day_after_it_was_found_and_stays_in_the_backup(
+    rig: Rig, tmp_path: Path
+) -> None:
+    saved, trace = tmp_path / "saved", (await submit(rig, a_trace(0), "key", False)).trace
+    junk, abandoned = await _put(rig, b"junk"), await _put(rig, a_trace(1))
+    pack, of_a_new_kind = await _put(rig, PACK_MAGIC), await _put(rig, b"of a later release")
+    async with rig.client() as storage:
+        entry = b"0a" + of_a_new_kind.encode()
+        await patiently(partial(storage.ledger.append, "unheard-of", [entry], EMPTY, "id"))
+    for _ in range(2):
+        said = await winnow(rig, "backup", saved, "--reclaim")
+        assert "Moved 0 " in said and "Another 2 must wait" in said
+
+    assert (await _reclaim(rig, saved)).moved == 2
+    await until(lambda: not (holders(rig, junk) or holders(rig, abandoned)))
+    assert all(len(holders(rig, blob)) >= 3 for blob in (trace, pack, of_a_new_kind))
+    assert path_in(saved, abandoned).read_bytes() == a_trace(1)
+    await restore(rig.farm.config().store.access, saved, may_replace=True)
+    assert not holders(rig, junk)
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+async def test_a_trace_or_a_build_that_is_sent_again_as_it_is_reclaimed_is_kept(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, moment: str
+) -> None:
+    """They come just before the deletion is recorded, or just after that."""
+    saved, archive = tmp_path / "saved", tmp_path / "archive"
+    archive.write_bytes(b"a large build")
+    trace, bundle = await _put(rig, a_trace(0)), await _put(rig, archive.read_bytes())
+    await _reclaim(rig, saved)
+    mark, unsent = TraceRegistry._mark, {trace, bundle}
+
+    async def send(blob: str) -> None:
+        if blob in unsent:
+            unsent.remove(blob)
+            await (submit(rig, a_trace(0), "key") if blob == trace else send_bundle(rig, archive))
+
+    async def mark_beside_a_sender(
+        registry: TraceRegistry, blob: str, new: Saved, after: int
+    ) -> int:
+        if moment == "before":
+            await send(blob)
+        version = await mark(registry, blob, new, after)
+        await send(blob)
+        return version
+
+    put_back = reclaim._Mover.put_back
+
+    async def check_and_put_back(mover: reclaim._Mover, claimed: set[str]) -> None:
+        assert await _get(rig, trace) == a_trace(0)  # which must not rest on being put back
+        await put_back(mover, claimed)
+
+    monkeypatch.setattr(TraceRegistry, "_mark", mark_beside_a_sender)
+    monkeypatch.setattr(reclaim._Mover, "put_back", check_and_put_back)
+    await _reclaim(rig, saved)
+    assert not unsent and await has_bundle(rig, bundle)
+    assert await _get(rig, bundle) == archive.read_bytes()
+
+
+async def test_a_trace_that_a_ledger_acknowledged_before_it_was_taken_back_is_not_reclaimed(
+    rig: Rig, tmp_path: Path
+) -> None:
+    access, saved = rig.farm.config().store.access, tmp_path / "saved"
+    await submit(rig, a_trace(0), "first")
+    await back_up(access, tmp_path / "early")
+    forgotten = (await submit(rig, a_trace(1), "second")).trace
+    await restore(access, tmp_path / "early", may_replace=True)
+    assert await _reclaim(rig, saved) == Reclaimed(spared=1)
+    await _put(rig, b"junk")
+    await _reclaim(rig, saved)
+    assert await _reclaim(rig, saved) == Reclaimed(moved=1, moved_bytes=4, spared=1)
+    assert await _get(rig, forgotten) == a_trace(1)
