@@ -1,4 +1,4 @@
-"""Where `grace` is dear, a check saves on it, and lets no false fix through."""
+"""However dear `grace` is, a check watches all of it in each replay and each round."""
 
 import random
 from collections.abc import Callable, Sequence
@@ -15,18 +15,14 @@ from winnow.fixes.clearing import Pace, check_build
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.fixes.reports import FixReport
-from winnow.replay import playing as playing_module
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
-from winnow.testbed.settling import glance
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, read_trace
 from winnow.trace.targets.target_file import load_target
 
 RACE = "if len(changed_at) % 2 == 0 and {} <= changed_at[-1] - changed_at[-2] <= {}:\n    crash()"
-GIVES_UP = "await asyncio.sleep({})\nask_for_role(switch, SLAVE)\n"
-TAKES_OVER_AGAIN = "await asyncio.sleep(20)\nask_for_role(switch, MASTER)"
 
 
 @pytest.fixture(scope="module")
@@ -39,40 +35,25 @@ def playing(trace: Trace, plan: ReplayPlan) -> Trace:
     return replace(trace, attachments={PLAN: msgpack.encode(plan)})
 
 
-@pytest.mark.parametrize(
-    ("react", "at_a_glance", "in_full"),
-    [
-        (GIVES_UP.format(0), "reproduced", "reproduced"),
-        (GIVES_UP.format(0) + TAKES_OVER_AGAIN, "reproduced", "missed"),
-        (GIVES_UP.format(40), "missed", "reproduced"),
-    ],
-    ids=["lasting", "mended", "late"],
-)
-def test_a_glance_sees_only_the_first_seconds_and_says_so(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, react: str, at_a_glance: str, in_full: str
-) -> None:
-    monkeypatch.setattr(glance, "_LEAST_REAL_S", 0.0)
-    trace = read_trace(record(build(tmp_path / "old", GIVES_UP.format(0), grace=60), DOWN))
-    task = f"async def later():\n    {react.replace(chr(10), chr(10) + '    ')}\n"
-    new = build(tmp_path / "new", f"{task}heard.add(asyncio.create_task(later()))", grace=60)
-    replayer = Replayer(trace, load_target(new))
-    short, whole = replayer.glancing().attempt(), replayer.attempt()
-    assert (short.outcome, short.is_a_glance) == (at_a_glance, True)
-    assert (whole.outcome, whole.is_a_glance) == (in_full, False)
+# Its heartbeats make idle time dear to skip.
+BEATS = """
+def beat():
+    asyncio.get_running_loop().call_later(0.005, beat)
+beat()
+"""
 
 
-def test_each_round_of_a_long_ending_still_watches_all_of_grace(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("late_s", "ending"), [(7, ""), (200, "with 240 s more at its end")])
+def test_a_late_harm_shows_in_a_round_that_is_not_the_last(
+    tmp_path: Path, late_s: int, ending: str
 ) -> None:
-    monkeypatch.setattr(glance, "_LEAST_REAL_S", 0.0)
-    monkeypatch.setattr(playing_module, "_LONGEST_REAL_ENDING_OF_A_ROUND_S", 1e-9)
-    trace = read_trace(record(build(tmp_path / "old", "crash()", grace=60), DOWN))
+    trace = read_trace(record(build(tmp_path / "old", "crash()", grace=8), DOWN))
     late = "lambda: len(changed_at) == 1 and crash()"  # the undoing of its round would save it
-    new = build(tmp_path / "new", f"asyncio.get_running_loop().call_later(50, {late})", grace=60)
-    repeated = replace(Replayer(trace).whole_plan(), repeat=2)
-    longer = neighbours_of(repeated)["with 600 s more at its end"].plan
-    replayers = (Replayer(playing(trace, each), load_target(new)) for each in (repeated, longer))
-    assert [each.attempt().outcome for each in replayers] == ["missed", "reproduced"]
+    react = f"asyncio.get_running_loop().call_later({late_s}, {late})"
+    new = load_target(build(tmp_path / "new", react, BEATS, grace=8))
+    plan = replace(Replayer(trace).whole_plan(), repeat=2)
+    plan = neighbours_of(plan)[ending].plan if ending else plan
+    assert Replayer(playing(trace, plan), new).attempt().outcome == "reproduced"
 
 
 # Takes the delay before the last input. It gives from when to when the violation stands, if at all.
@@ -89,43 +70,31 @@ def always(_delay_s: float) -> tuple[float, float]:
 
 @dataclass
 class Dear:
-    """Builds whose replays glance whenever they may. It counts whole watches."""
+    """Builds whose violations count if they stand at the end of a `grace` of 60 s."""
 
     old: Harm
     new: Harm
     rate: float = 1.0
     at_once: int = 4
-    watches: int = 0
     chance: random.Random = field(default_factory=lambda: random.Random(1))
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         return [*map(self._attempt, orders)]
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
-        self.watches += not order.may_glance
-        plan, watch_s = stored_plan(order.trace.cover), 3 if order.may_glance else 60
+        plan = stored_plan(order.trace.cover)
         inputs = [each.line for each in plan.cues if each.number is not None] if plan else []
         harm = (self.old if order.is_control else self.new)(inputs[-1].wait_s if inputs else 0)
-        made = Attempt("missed", "", skipped_s=60, is_a_glance=order.may_glance)
-        if harm and harm[0] < watch_s < harm[1] and self.chance.random() < self.rate:
+        made = Attempt("missed", "", skipped_s=60)
+        if harm and harm[0] < 60 < harm[1] and self.chance.random() < self.rate:
             return replace(
                 made, outcome="reproduced", violation=order.trace.cover.summary.violation
             )
         return made
 
-    def check(self, flap: Trace, is_hurried: bool = True) -> FixReport:
+    def check(self, flap: Trace) -> FixReport:
         trace = FailingTrace("trace", encode_trace(flap))
-        return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried))
-
-
-@pytest.mark.parametrize("is_hurried", [False, True])
-def test_a_true_fix_takes_a_whole_watch_of_each_delay_and_few_more(
-    flap: Trace, is_hurried: bool
-) -> None:
-    site = Dear(always, never)
-    found = site.check(flap, is_hurried)
-    assert (found.verdict, "the 57 delays" in found.reason) == ("fixed", True)
-    assert 57 <= site.watches < 57 + 25
+        return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried=True))
 
 
 @pytest.mark.parametrize(

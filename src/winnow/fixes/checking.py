@@ -44,10 +44,6 @@ Idle time is skipped on both builds, if the recording or the old build shows tha
 with that. The new build must then pass the result in real time too, as often as it would have to if
 the bug came every time. A change may have hidden the bug only from skipping.
 
-Where `grace` is long and dear, most replays of both builds only *glance* at its first seconds. That
-can clear a build and never blame one: anything amiss in a glance has the trace replayed in full.
-Each trace is watched in full at least once, and the result seven times.
-
 A *hurried* check has workers to spare, and so asks for replays before it knows that it needs them.
 It judges by the same rules, and takes two rounds for a dependable result.
 """
@@ -269,7 +265,7 @@ class BugCheck:
         if not self._is_needed(trial):
             return 0
         if trial.kind == "real-time":
-            is_needed = any(each.skipped_s or each.is_a_glance for each in self._result.of_new)
+            is_needed = any(each.skipped_s for each in self._result.of_new)
             return is_needed * max(assurance.hits_needed, assurance.least_clean, to_count)
         if trial.kind == "longer-ending":
             # On a crowded machine it may never count. The verdict then names a shorter ending.
@@ -345,8 +341,6 @@ class BugCheck:
             yield f"so may one that needs both real time and the {' or the '.join(skipped)}"
         if delays := sum(each.kind == "one-of-many-delays" for each in self._others if each.new):
             yield f"so may a race that lies between the {delays} delays tried, or beyond a second"
-        if any(it.is_a_glance for each in self._others for it in each.of_new):
-            yield "so may one that only a related run shows, if its harm comes over 3 s late"
         if longest_s := max(map(_ending_survived_s, self._trials)):
             longest = f"{self._result.name} with {longest_s:,.0f} s more at its end"
             yield f"so may a later timer, since the longest run that it survives is the {longest}"

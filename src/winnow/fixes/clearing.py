@@ -122,7 +122,6 @@ def _compare(
     pace: Pace,
 ) -> dict[str, BugCheck]:
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
-    in_this_round: set[tuple[PairedReplays, bool]] = set()
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
         for trace, trial in _with_neighbours(iter(traces)):
@@ -143,9 +142,7 @@ def _compare(
         # If the check has gone on after a hit in this trace, that may be another bug's.
         is_decisive = not (is_old or hits_among(trial.new))
         order = orders[trial, is_old]._replace(real_time=trial.needs_real_time)
-        may_glance = trial.may_glance(is_old, is_first=(trial, is_old) not in in_this_round)
-        in_this_round.add((trial, is_old))
-        return order._replace(check=check, is_decisive=is_decisive, may_glance=may_glance)
+        return order._replace(check=check, is_decisive=is_decisive)
 
     checks = {bug: BugCheck(trials_of(bugs[bug]), assurance, pace.is_hurried) for bug in bugs}
     so_far = 0
@@ -156,11 +153,9 @@ def _compare(
         share = math.ceil(size / len(wishes)) if len(wishes) > 1 else None
         wanted = [(check, *each) for check, wish in wishes.items() for each in wish[:share]]
         so_far += len(wanted)
-        in_this_round.clear()
         made = runs_for(site, [order_for(*each) for each in wanted])
         for (_, trial, is_old), runs in zip(wanted, made, strict=True):
             worst = worst_of(runs, trial.violation)[1]
-            worst = replace(worst, is_a_glance=any(each.is_a_glance for each in runs))
             if worst.outcome == "reproduced" or not any(each is UNMADE for each in runs):
                 (trial.old if is_old else trial.new).append(worst)
                 trial.has_troubled_its_own_judge |= not is_old and runs[-1].is_unknown

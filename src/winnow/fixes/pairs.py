@@ -74,39 +74,11 @@ class PairedReplays:
     def _may_skipping_hide_the_bug(self) -> bool:
         if self.skipping != "on-trial":
             return False
-        skipped = count([each for each in self._in_earnest(self.old) if each.skipped_s])
+        skipped = count([each for each in self.old if each.skipped_s])
         return skipped.conclusive >= _SKIPPING_PATIENCE * (skipped.reproduced + 1)
-
-    def may_glance(self, is_old: bool, is_first: bool) -> bool:
-        """Whether the next replay on this build need not wait for all of `grace`. `is_first` says
-        that no other has been asked for beside it.
-        """
-        if self.kind == "real-time" or self._may_glances_mislead:
-            return False
-        if is_old:
-            has_one = not self.is_measured or any(not it.is_a_glance for it in hits_among(self.old))
-        else:
-            has_one = bool(self.chances_in([it for it in self.new if not it.is_a_glance]))
-        return has_one or not is_first
-
-    @property
-    def _may_glances_mislead(self) -> bool:
-        """Whether the new build's violation may yet be mended, or the old build's comes later."""
-        if any(it.is_a_glance and (it.violation or it.doubted_violation) for it in self.new):
-            return True
-        if self.result is not None:
-            return self.result._may_glances_mislead
-        glances = count([each for each in self.old if each.is_a_glance])
-        return glances.conclusive >= _SKIPPING_PATIENCE * (glances.reproduced + 1)
-
-    def _in_earnest(self, attempts: list[Attempt]) -> list[Attempt]:
-        if any(each.is_a_glance for each in attempts) and self._may_glances_mislead:
-            return [each for each in attempts if not each.is_a_glance]
-        return attempts
 
     def _telling(self, attempts: list[Attempt]) -> list[Attempt]:
         """Leaves out the clean replays in skipped time, if that may be why they are clean."""
-        attempts = self._in_earnest(attempts)
         if not self._may_skipping_hide_the_bug:
             return attempts
         return [it for it in attempts if not (it.skipped_s and count([it]).clean)]
@@ -135,8 +107,7 @@ class PairedReplays:
     @property
     def doubted_hits(self) -> list[Attempt]:
         """Lists those in which it did so while the machine was in trouble."""
-        made = self._in_earnest(self.new)
-        return [each for each in made if evidence.is_doubted_hit(each, self.violation)]
+        return [each for each in self.new if evidence.is_doubted_hit(each, self.violation)]
 
     @property
     def needs_old_build(self) -> bool:
@@ -240,7 +211,7 @@ class PairedReplays:
         # A neighbour's hit is put down to another bug only if the old build has that one there too.
         # Otherwise it may be the same bug, showing in a new way.
         if self.is_unlike_the_result(attempt):
-            others = [*filter(self.is_unlike_the_result, self._in_earnest(self.old))]
+            others = [*filter(self.is_unlike_the_result, self.old)]
             if others and not _is_unlike(others, attempt):
                 return replace(attempt, outcome="missed")
         return evidence.unless_blind(attempt, self.violation.invariant)
@@ -258,7 +229,7 @@ class PairedReplays:
         if not self.needs_old_build:
             del lacking[True]
         if self.new_troubles:  # see whether the old build has them too
-            lacking[True] = max(lacking[True], SECOND_LOOK - len(self._in_earnest(self.old)))
+            lacking[True] = max(lacking[True], SECOND_LOOK - len(self.old))
         turns = range(max(lacking.values()))
         return [(self, side) for turn in turns for side in lacking if turn < lacking[side]]
 

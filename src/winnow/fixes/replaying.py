@@ -26,7 +26,6 @@ from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import most_rounds_of
-from winnow.testbed.settling.glance import LONG_GRACE_S
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -38,6 +37,7 @@ from winnow.trace.violation import Violation
 _LEAST_PATIENCE_S = 900
 _LOOK_AT_CORES_S = 0.1
 # A replay with a long `grace` lends its core out, while this much of one is idle.
+LONG_GRACE_S = 6.0
 _IDLE_TO_LEND, _IDLE_IF_SKIPPING = 0.7, 0.34
 
 # Stands for a replay that was left out or stopped, since it was needless or the time was up.
@@ -130,7 +130,6 @@ class ReplayOrder(NamedTuple):
     # If this replay reproduces the bug, the site may leave out all other orders of this `check`.
     is_decisive: bool = False
     check: object = None
-    may_glance: bool = False  # a site need not heed this; see testbed/settling/glance.py
 
     def __str__(self) -> str:
         by = self.build.judging.by if self.build and self.build.judging else "recorded"
@@ -194,16 +193,13 @@ class LocalReplays:
         made = side_by_side(replays, self.at_once, self._crowding, is_wanted, idle_shares)
         for number, attempt in made:
             attempts[number] = attempt
-            is_hit = attempt.outcome == "reproduced" and not attempt.is_a_glance
-            if orders[number].is_decisive and is_hit:
+            if orders[number].is_decisive and attempt.outcome == "reproduced":
                 decided.add(orders[number].check)
             self._tell(orders[number], attempt)
         return attempts
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
-        replayer = self._replayer_for(order)
-        replayer = replayer.glancing() if order.may_glance else replayer
-        return replayer.attempt(real_time=order.real_time)
+        return self._replayer_for(order).attempt(real_time=order.real_time)
 
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
         known = self._replayers.setdefault(order.trace, [])
@@ -216,7 +212,7 @@ class LocalReplays:
 
 def _idle_share_of(order: ReplayOrder) -> float:
     """How much of its core a replay may leave to others. Even skipping leaves some of it idle."""
-    if order.may_glance or order.trace.cover.header.target.check.grace_s <= LONG_GRACE_S:
+    if order.trace.cover.header.target.check.grace_s <= LONG_GRACE_S:
         return 0.0
     return 1.0 if order.real_time and isinstance(order.trace, FailingTrace) else _IDLE_IF_SKIPPING
 

@@ -215,7 +215,6 @@ class Attempt(Struct, frozen=True):
     undoing: int = 0  # how many inputs it takes to undo a round
     has_recorded_mishap: bool = False  # of a hit. That says more than its diagnosis does
     on_the_way: tuple[Violation, ...] = ()  # of a hit of a result's neighbour: others before it
-    is_a_glance: bool = False  # it did not wait for all of `grace`; see testbed/settling/glance.py
     # Stored replays may have these two in place of `cause`. They are unset once decoded.
     _old_blame: bool | UnsetType = msgspec.field(default=UNSET, name="is_controllers_doing")
     _old_flood: bool | UnsetType = msgspec.field(default=UNSET, name="has_flooded")

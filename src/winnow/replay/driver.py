@@ -5,7 +5,6 @@ import os
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import nullcontext, suppress
-from copy import copy
 from functools import cached_property
 from pathlib import Path
 
@@ -174,12 +173,6 @@ class Replayer:
             return run(subsequence, log)
         return self.noise.replay(run, subsequence, log)
 
-    def glancing(self) -> "Replayer":
-        """The same, but its replays need not wait for all of `grace`."""
-        other = copy(self)
-        other._options = replace(self._options, may_glance=True)
-        return other
-
     @property
     def _cannot_see_files(self) -> bool:
         """Whether the user has had both the recording and its replays run untraced, so that later
@@ -268,7 +261,6 @@ class Replayer:
                     cpu_s=Usage.so_far().since(usage_before).cpu_s,
                     phases=_phases(player, played_s, began_s, planned_s, stopped_s, ended_s),
                     skipped_s=run.testbed.poller.skipped_s,
-                    is_a_glance=run.has_glanced,
                 )
                 encode = msgspec.msgpack.encode
                 run.finish(

@@ -16,7 +16,6 @@ from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
-from winnow.testbed.settling.glance import LONG_GRACE_S
 from winnow.testbed.settling.settle import is_violated
 from winnow.trace.crashes import names_in, read_crash
 from winnow.trace.events import Caught, Input, Record
@@ -28,8 +27,6 @@ from winnow.trace.violation import Violation
 
 MOST_INPUTS_OF_A_SHORT_TRACE = 32
 _LONGEST_EXIT_S = 1.0  # a JVM rests for 0.3 s as it exits
-# Beside a long `grace`, a neighbour's ending gets only this or `grace` in each round but its last.
-_LONGEST_REAL_ENDING_OF_A_ROUND_S = 5.0
 _MOST_PASSED = 6  # each costs a whole `grace`
 
 # For each input, the live replica that stood for each recorded one as it went in.
@@ -90,7 +87,6 @@ class ReplayPlayer(Player):
             self._is_played_out = all(each.invariant not in AT_ONCE for each in self._passed)
 
     def play(self, cues: Iterable[Cue]) -> None:
-        self._run.has_rounds_left = self.rounds < self._plan.repeat
         super().play(map(keeping_its_calm, cues))
 
     def _may_go_on(self) -> bool:
@@ -127,25 +123,19 @@ class ReplayPlayer(Player):
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
-        real_s, least_s = self._plan.ending_real_s, 0.0
-        grace_s = self._testbed.target.check.grace_s
-        is_early = self._plan.is_neighbour and self._run.has_rounds_left
-        if is_early and grace_s > LONG_GRACE_S and not real_s:
-            real_s, least_s = _LONGEST_REAL_ENDING_OF_A_ROUND_S, grace_s
-        if cue.is_last and real_s:
-            self._wait_for_the_end(cue, self._testbed.poller.real_s + real_s, least_s)
+        if cue.is_last and self._plan.ending_real_s:
+            self._wait_for_the_end(cue, self._testbed.poller.real_s + self._plan.ending_real_s)
             return
         super()._wait_for(cue)
         while self._carries_on():
             super()._wait_for(cue)
 
-    def _wait_for_the_end(self, cue: Cue, latest_real_s: float, least_s: float) -> None:
+    def _wait_for_the_end(self, cue: Cue, latest_real_s: float) -> None:
         testbed, due_s = self._testbed, self._testbed.now_s + cue.line.wait_s
-        earliest_s = testbed.now_s + least_s
         while (not self._run.is_over or self._carries_on()) and not self._gate.is_due(
             testbed.moment
         ):
-            if testbed.poller.real_s >= latest_real_s and testbed.now_s >= earliest_s:
+            if testbed.poller.real_s >= latest_real_s:
                 self._unwaited_s = max(self._unwaited_s, round(due_s - testbed.now_s, 3))
                 return
             self._pass_time(cue, self._gate.wake_at_s - testbed.now_s)

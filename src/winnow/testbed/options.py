@@ -41,7 +41,6 @@ class Options(Struct, frozen=True):
     # up to `grace`, which a search can spare. Turn it on for any run that reports "no violation".
     # See journal/hunting-false-answers.md.
     watches_out_grace: bool = False
-    may_glance: bool = False  # and not wait for all of `grace`; see settling/glance.py
     # Whether to end with that run's probe for a deadlock all the same, since it may cause the bug.
     # Such a crash can then be minimized; that gain was not measured. It is off because a search can
     # spare the wait. A replay turns it on if the recorded crash followed a probe. See

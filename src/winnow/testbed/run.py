@@ -19,7 +19,6 @@ from winnow.testbed.judgement import Facts, judge
 from winnow.testbed.outside_files import unfrozen_files, why_later_code
 from winnow.testbed.probing import Prober
 from winnow.testbed.processes.installs import local_supplies
-from winnow.testbed.settling.glance import LONG_GRACE_S, Glance
 from winnow.testbed.settling.patience import (
     after_any_loading,
     after_any_outage,
@@ -85,8 +84,6 @@ class Run:
         self.sought: Violation | None = None  # the violation that a replay is trying to reproduce
         # In a replay, this notes which words of a crash are random.
         self.mark_noise: Callable[[Violation], Violation] = lambda violation: violation
-        self.has_rounds_left = False  # if so, the end of this round gets only a glance
-        self.has_glanced = False  # its outcome rests on a glance
         self.prober = Prober(testbed, header)
         self.coverage = RunCoverage(header.target, is_fuzzing=header.made_by == "fuzz")
         self._violation: Violation | None = None
@@ -242,7 +239,6 @@ class Run:
         probes = is_watched or (is_last and testbed.options.probes)
         if probes:
             patience_s += testbed.health.startup_left_s
-        glance = self._glance(is_last)
         settle_once = partial(
             settle,
             testbed,
@@ -256,7 +252,6 @@ class Run:
             probes=probes,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
             is_hurried=testbed.options.is_varied and bool(line.quiet_s) and not is_last,
-            glance=glance,
         )
         settled = after_any_timeout(testbed, settle_once)
         settled = after_any_unfair_check(testbed, settled, settle_once)
@@ -283,16 +278,7 @@ class Run:
         if is_last and not settled.violation:
             testbed.referee.judge_last_words()
             settled = Settled(testbed.crash) if testbed.crash else settled
-        self.has_glanced |= bool(glance and glance.has_cut and testbed.options.may_glance)
         self._end_settle(line, began_us, settled)
-
-    def _glance(self, is_last: bool) -> Glance | None:
-        testbed = self.testbed
-        if testbed.target.check.grace_s <= LONG_GRACE_S:
-            return None
-        if testbed.options.may_glance:
-            return Glance(testbed.poller, self._is_sought)
-        return Glance(testbed.poller, lambda _: False) if is_last and self.has_rounds_left else None
 
     def _is_sought(self, violation: Violation | None) -> bool:
         return bool(self.sought and violation and same_violation(self.sought, violation))

@@ -161,7 +161,7 @@ class _Progress:
 
 def is_worth_hurrying(site: "ReplaySite", recorded: Target) -> bool:
     """A few cores would otherwise wait for the first replay, which matters if that is long."""
-    from winnow.testbed.settling.glance import LONG_GRACE_S
+    from winnow.fixes.replaying import LONG_GRACE_S
 
     is_long = recorded.check.grace_s > LONG_GRACE_S
     return site.at_once >= (_CORES_TO_HURRY_LONG_REPLAYS if is_long else _WORKERS_TO_HURRY)

@@ -21,7 +21,6 @@ from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.openflow.control import ControlPort
 from winnow.testbed.pacing.strides import SHORTEST_S
-from winnow.testbed.settling.glance import Glance
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.hosts import Hosts
 from winnow.testbed.settling.stages import connect, stages_of
@@ -139,7 +138,6 @@ def settle(
     probes: bool = False,
     least_s: float = 0.0,
     is_hurried: bool = False,
-    glance: Glance | None = None,
 ) -> Settled:
     """Keeps messages moving until the controller has finished its work, and returns whether the
     invariants then hold.
@@ -151,7 +149,6 @@ def settle(
     sound before `least_s`, however quiet it is. With `probes`, the replicas must also show that
     they are not deadlocked, and that they pass on the frames which the tables hand to them.
     If it `is_hurried`, all time counts towards `quiet_s` once the controller has begun to pause.
-    A `glance` may cut `least_s` or `grace_s` short.
     """
     testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
@@ -198,8 +195,6 @@ def settle(
             violated_since_s = elapsed_s
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
-            if elapsed_s < least_s and is_finished and glance:
-                least_s = 0.0 if glance.has_seen_enough(elapsed_s - sound_since_s) else least_s
             if elapsed_s < least_s:
                 has_seemed_sound |= is_finished
             elif has_commands and testbed.health.is_loading:
@@ -226,13 +221,6 @@ def settle(
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
             is_late = elapsed_s >= max(grace_s, violated_since_s + fair_s)
-            is_standing = is_quiet and not is_late and hosts.have_given_up(violation, elapsed_s)
-            if (
-                is_standing
-                and glance
-                and glance.has_seen_enough(elapsed_s - age.since_s, violation)
-            ):
-                return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
             is_late &= hosts.have_given_up(violation, elapsed_s)
             if is_late and age.has_had_its_chance(clock):
                 if testbed.proxy.has_waiting_calls:
@@ -394,12 +382,12 @@ class _ViolationAge:
 
     def restart(self, elapsed_s: float) -> None:
         """Notes that the violation has changed."""
-        self.since_s, self._idle_then_s = elapsed_s, self._testbed.quiet.idle_clock_s
+        self._since_s, self._idle_then_s = elapsed_s, self._testbed.quiet.idle_clock_s
 
     def has_had_its_chance(self, clock: GraceClock) -> bool:
         elapsed_s, fair_s = clock.elapsed_s(), self._testbed.target.check.grace_s / 2
         idle_s = self._testbed.quiet.idle_clock_s - self._idle_then_s
-        if elapsed_s - self.since_s < fair_s:
+        if elapsed_s - self._since_s < fair_s:
             # Winnow and the replicas of a large network may take the cores from each other. That
             # excuses only a violation which keeps changing, or an endless loop would excuse any.
             return elapsed_s - max(clock.upset_at_s, clock.cramped_at_s) >= fair_s
