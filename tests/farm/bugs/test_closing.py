@@ -31,6 +31,28 @@ def test_an_old_version_that_has_a_new_digest_closes_no_later_bug(
     assert bug.state == "new" if label == "v0" else "still open" in describe_bug(bug)
 
 
+@pytest.mark.parametrize(
+    ("buggy", "checked", "state"),
+    [
+        ("v2", "v1", "new"),
+        ("v1.10", "1.9.7", "new"),
+        ("router:10.2.1", "router:9.1", "new"),
+        ("v1.9", "v1.10", "fixed"),
+        ("v1.9", "v1.9", "fixed"),
+        ("stable-3.0", "fork-1.0", "fixed"),
+        ("pr-15", "pr-12", "fixed"),
+        ("9876543210", "1234567890", "fixed"),
+    ],
+)
+def test_a_lower_version_that_the_farm_has_never_seen_does_not_fix_a_bug(
+    project: Project, buggy: str, checked: str, state: str
+) -> None:
+    project.night(failing := build(buggy, "a1"))
+    job = project.fail(failing, "a1")
+    assert project.check_fix(job, build(checked)).verdict == "fixed"
+    assert project.bug(job).state == state
+
+
 @pytest.mark.parametrize("has_nights", [False, True])
 @pytest.mark.parametrize(
     ("checked", "state"),

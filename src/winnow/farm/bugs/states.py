@@ -296,6 +296,9 @@ class BugStates:
             return ""
         if check.is_older:
             return f"its checkout does not descend from {bug.first_build}"
+        ends = bug.first_build, bug.last_build or bug.first_build
+        if all(map(check.checked_build.has_lower_version_than, ends)):
+            return f"its version is lower than that of {bug.first_build}"
         label, since = check.checked_build.label, self._age(bug.first_build)
         if not label or label.endswith("-dirty") or label == bug.first_build.label:
             return ""

@@ -1,6 +1,7 @@
 """Identifies the build of a controller that a target holds, by a hash and a label for people."""
 
 import hashlib
+import re
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -18,6 +19,8 @@ from winnow.trace.targets.upgrades import upgraded_from
 
 MAX_LABEL_LENGTH = 200
 _GIT_WITHIN_S = 10.0
+# As in "v2" and "faucet-1.9.51". A bare number may be a commit or a pull request.
+_VERSION = re.compile(r"(|.*[-_ :/])(?:v|(?=[0-9]+\.))([0-9]+(?:\.[0-9]+)*)")
 
 Label = Annotated[str, Meta(max_length=MAX_LABEL_LENGTH)]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{0,64}\Z")]
@@ -34,6 +37,13 @@ class Build(Struct, frozen=True):
     def __str__(self) -> str:
         short = self.digest[:8]
         return f"{self.label} ({short})" if self.label and short else self.label or short
+
+    def has_lower_version_than(self, other: "Build") -> bool:
+        """Whether both labels are versions of one series, and this is the earlier."""
+        own, others = (_VERSION.fullmatch(each.label) for each in (self, other))
+        if not (own and others and own[1] == others[1]):
+            return False
+        return [*map(int, own[2].split("."))] < [*map(int, others[2].split("."))]
 
 
 def build_of(target: Target) -> Build:
