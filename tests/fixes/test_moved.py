@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import random
 import re
 import tracemalloc
 from collections.abc import Sequence
@@ -18,10 +19,10 @@ from tests.testbed.toys import toy
 from winnow import api
 from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build
-from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.neighbourhood import neighbours_of, with_delay
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder, VariedTrace
 from winnow.fixes.reports import FixReport
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, Tally
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, stored_plan
 from winnow.trace.file import encode_trace, parse_trace
@@ -122,6 +123,50 @@ def test_a_narrow_race_that_has_moved_is_not_fixed(
 ) -> None:
     site = Timed(1, old=(0, width_s), new=(opens_s, opens_s + 0.005))
     assert _checked(flap, site).verdict == "still-there"
+
+
+class Crowded(Timed):
+    """Each delay is off by up to `slip_s`, and its replay says so."""
+
+    def __init__(self, new: tuple[float, float], slip_s: float, chance: random.Random) -> None:
+        super().__init__(1, old=(0, 0.05), new=new)
+        self._slip_s, self._chance = slip_s, chance
+
+    def _attempt(self, order: ReplayOrder) -> Attempt:
+        plan = stored_plan(order.trace.cover)
+        wait_s = plan.cues[self._cue].line.wait_s if plan else 0.0
+        wait_s += self._chance.uniform(-self._slip_s, self._slip_s) if wait_s else 0.0
+        least_s, most_s = self._old if order.is_control else self._new
+        is_hit = least_s <= wait_s <= most_s
+        return Attempt("reproduced" if is_hit else "missed", "", tally=Tally(slip_s=self._slip_s))
+
+
+@pytest.mark.parametrize("window", [(0.02, 0.024), (0.3, 0.305)])
+def test_a_narrow_race_that_has_moved_is_found_though_every_delay_slips(
+    flap: FailingTrace, window: tuple[float, float]
+) -> None:
+    site = Crowded(window, 0.008, random.Random(1))
+    assert {_checked(flap, site).verdict for _ in range(20)} == {"still-there"}
+
+
+def test_a_true_fix_passes_though_its_delays_slip_and_only_that_costs_replays(
+    flap: FailingTrace,
+) -> None:
+    calm, crowded = (_checked(flap, Crowded((-1, -1), it, random.Random(1))) for it in (4e-4, 8e-3))
+    assert calm.verdict == crowded.verdict == "fixed"
+    assert calm.counts == _checked(flap, Timed(1, old=(0, 0.05), new=(-1, -1))).counts
+    assert crowded.counts.replays > 3 * calm.counts.replays
+
+
+def test_a_replay_tells_for_how_long_the_controller_waited_for_a_core_at_a_delay(
+    tmp_path: Path,
+) -> None:
+    old = build(tmp_path / "old", "len(changed_at) == 2 and crash()", grace=2)
+    work = "until = time.process_time() + 0.05\nwhile time.process_time() < until: pass"
+    trace, new = parse_trace(record(old, DOWN, UP).read_bytes()), build(tmp_path / "new", work)
+    (delayed,) = with_delay(Replayer(trace).whole_plan(), 0.5).values()
+    varied = replace(trace, attachments={PLAN: msgpack.encode(delayed.plan)})
+    assert Replayer(varied, load_target(new)).attempt(has_rival=True).tally.slip_s > 0.005
 
 
 @pytest.mark.parametrize(

@@ -36,7 +36,8 @@ Two kinds of neighbour only search for a place to which the bug may have moved, 
 replays them only when something has gone wrong on the new one:
 
 - Many delays between the inputs, close to each other, look for a race whose window has moved.
-  They are closer still if the old build's window is narrow.
+  They are closer still if the old build's window is narrow. One whose timing has slipped, as on a
+  crowded machine, has not tried its window, and is repeated.
 - A very long ending looks for a timer that fires later. It lasts for as long as the clock can skip
   in some real seconds.
 

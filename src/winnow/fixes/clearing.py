@@ -24,7 +24,7 @@ from winnow.fixes.neighbourhood import (
     Neighbour,
     finer_delays,
     neighbours_of,
-    with_delays,
+    with_delay,
     with_many_delays,
 )
 from winnow.fixes.pairs import PairedReplays, Skipping, hits_among
@@ -220,12 +220,12 @@ def _with_neighbours(
     steering_seed = steering_seed_in(own_plan.seeds)
 
     def copies(neighbours: dict[str, Neighbour]) -> Iterator[tuple[VariedTrace, PairedReplays]]:
-        for words, (plan, kind, ending_s) in neighbours.items():
+        for words, (plan, kind, ending_s, spacing) in neighbours.items():
             name = f"{result.name} {words}"
             varied = replace(trace, attachments={PLAN: msgpack.encode(plan)})
             has_other_seeds = plan.seeds != own_plan.seeds
             replays = PairedReplays(
-                name, result.violation, of_result, has_other_seeds, kind, ending_s
+                name, result.violation, of_result, has_other_seeds, kind, ending_s, spacing
             )
             replays.is_minimal = result.is_minimal
             replays.lacks_steering = steering_seed_in(plan.seeds) != steering_seed
@@ -243,7 +243,7 @@ def _with_neighbours(
         )
         yield each, replays
     # A narrow race may have moved to between two of the delays. The old build shows if it is one.
-    for probe, replays in copies(with_delays(own_plan, [WIDEST_STEP_S], "paired")):
+    for probe, replays in copies(with_delay(own_plan, WIDEST_STEP_S)):
         yield probe, replays
         for varied, finer in copies(with_many_delays(own_plan, finer_delays(), few_rounds)):
             finer.unless_seen_in = replays

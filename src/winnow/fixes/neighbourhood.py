@@ -16,14 +16,14 @@ very same violation.
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from winnow.fixes.pairs import NeighbourKind
+from winnow.fixes.pairs import NeighbourKind, Spacing
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.lines import Line, Ordering
@@ -39,7 +39,7 @@ _DELAYS_S = tuple(round(0.005 * 1.1**step, 4) for step in range(57))
 # The widest step between those. If this much delay saves the old build, its race is a narrow one,
 # and further delays are tried so that no step is longer than the finest.
 WIDEST_STEP_S = 0.096
-_FINEST_STEP_S = 0.004
+_FINEST_STEP_S, _NARROWEST_S = 0.004, 0.005
 # No neighbour waits for longer than this in all, since a controller may have to run in real time.
 _MOST_WAITING_S = 600.0
 # A trace with more inputs has not been minimized. It has hundreds of orderings and no one race.
@@ -54,6 +54,7 @@ class Neighbour(NamedTuple):
     plan: ReplayPlan
     kind: NeighbourKind = "paired"
     ending_s: float = 0.0  # how much longer it waits at its end
+    spacing: Spacing | None = None
 
 
 def neighbours_of(
@@ -77,7 +78,8 @@ def neighbours_of(
                 neighbours[words] = Neighbour(_playing(plan, scenario))
     limited = replace(plan, ending_real_s=ending_real_s / plan.repeat)
     neighbours |= _with_ending(limited, _LONGEST_ENDING_S, "longer-ending")
-    neighbours |= with_many_delays(plan, _DELAYS_S, few_rounds)
+    spacings = {each: Spacing(each / 10, max(each / 5, _NARROWEST_S)) for each in _DELAYS_S}
+    neighbours |= with_many_delays(plan, spacings, few_rounds)
     if plan.seeds:  # the others are drawn afresh in every replay anyway
         neighbours["with other random seeds"] = Neighbour(replace(_playing(plan, lines), seeds=()))
     return neighbours
@@ -89,35 +91,37 @@ def _with_ending(plan: ReplayPlan, ending_s: float, kind: NeighbourKind) -> dict
     return {f"with {ending_s:,.0f} s more at its end": Neighbour(longer, kind, ending_s)}
 
 
-def with_delays(
-    plan: ReplayPlan, delays_s: Iterable[float], kind: NeighbourKind
-) -> dict[str, Neighbour]:
-    """Returns a neighbour for each delay, with that much more time between the inputs of a burst.
+def with_delay(plan: ReplayPlan, delay_s: float) -> dict[str, Neighbour]:
+    """Returns the neighbour with that much more time between the inputs of a burst.
 
-    There are none if no burst has two inputs.
+    There is none if no burst has two inputs.
     """
-    lines, neighbours = [cue.line for cue in plan.cues], {}
-    for delay_s in delays_s if _is_short(plan) else ():
-        spread = _with_inputs_after(plan.cues, partial(_delayed, delay_s=delay_s), settles=False)
-        if spread != lines:
-            words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
-            neighbours[words] = Neighbour(_playing(plan, spread), kind)
-    return neighbours
+    spread = _with_inputs_after(plan.cues, partial(_delayed, delay_s=delay_s), settles=False)
+    if not _is_short(plan) or spread == [cue.line for cue in plan.cues]:
+        return {}
+    words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
+    return {words: Neighbour(_playing(plan, spread))}
 
 
 def with_many_delays(
-    plan: ReplayPlan, delays_s: Iterable[float], few_rounds: int | None
+    plan: ReplayPlan, delays_s: Mapping[float, Spacing], few_rounds: int | None
 ) -> dict[str, Neighbour]:
     """Several of these fall in one window, so `few_rounds` do for each if the result repeats."""
     shorter = replace(plan, repeat=min(plan.repeat, few_rounds or plan.repeat))
-    return with_delays(shorter, delays_s, "one-of-many-delays")
+    return {
+        words: neighbour._replace(kind="one-of-many-delays", spacing=spacing)
+        for delay_s, spacing in (delays_s.items() if _is_short(plan) else ())
+        for words, neighbour in with_delay(shorter, delay_s).items()
+    }
 
 
-def finer_delays() -> Iterator[float]:
-    """Yields the further delays that it takes for one to fall in any window of 5 ms."""
+def finer_delays() -> dict[float, Spacing]:
+    """The further delays that it takes for one to fall in any window of 5 ms."""
+    delays_s = []
     for short_s, long_s in pairwise((0.0, *_DELAYS_S)):
         steps = math.ceil((long_s - short_s) / _FINEST_STEP_S)
-        yield from (round(short_s + (long_s - short_s) * at / steps, 4) for at in range(1, steps))
+        delays_s += [round(short_s + (long_s - short_s) * at / steps, 4) for at in range(1, steps)]
+    return dict.fromkeys(delays_s, Spacing(_FINEST_STEP_S, _NARROWEST_S))
 
 
 def _is_short(plan: ReplayPlan) -> bool:

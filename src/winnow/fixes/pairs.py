@@ -3,8 +3,9 @@
 checking.py has the rules, and decides on all the traces of a bug.
 """
 
+import math
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -33,6 +34,23 @@ _SKIPPING_PATIENCE = 4
 Skipping = Literal["never", "on-trial", "always"]
 
 
+class Spacing(NamedTuple):
+    """How close one of many delays is to the next, and the narrowest race that they are to meet.
+
+    Say that they are 4 ms apart, for a window of 5 ms. While none slips by over 0.5 ms, one of them
+    must fall in it. Those that slip further land at random, 1.25 times in the window on average.
+    Each must then be made four times, for it to be missed less than once in a hundred checks.
+    """
+
+    step_s: float
+    window_s: float
+
+    def share_tried_by(self, attempt: Attempt) -> float:
+        if attempt.tally.slip_s <= (self.window_s - self.step_s) / 2:
+            return 1.0
+        return 1 / math.ceil(math.log(100) * self.step_s / self.window_s)
+
+
 @dataclass(eq=False)
 class PairedReplays:
     """The replays of one trace on the old build and on the new one.
@@ -47,6 +65,7 @@ class PairedReplays:
     has_other_seeds: bool = False
     kind: NeighbourKind = "paired"
     ending_s: float = 0.0  # how much longer than the result it waits at its end
+    spacing: Spacing | None = None  # if it is one of many delays
     # It is needed only if the old build passes that other neighbour.
     unless_seen_in: "PairedReplays | None" = None
     is_minimal: bool = False  # it is a certified result, or the neighbour of one
@@ -125,7 +144,10 @@ class PairedReplays:
 
     def chances_in(self, attempts: list[Attempt]) -> int:
         """Counts the replays in which the bug had its chance to show."""
-        return sum(map(self._was_a_chance, attempts))
+        chances = [*filter(self._was_a_chance, attempts)]
+        if self.spacing is None:
+            return len(chances)
+        return int(round(sum(map(self.spacing.share_tried_by, chances)), 6))
 
     def _was_a_chance(self, attempt: Attempt) -> bool:
         seen = attempt.violation

@@ -159,6 +159,7 @@ class Tally(Struct, frozen=True):
     delivered: int = 0  # the most frames between hosts that the tables delivered at any settle
     failed_inputs: tuple[int, ...] = ()  # the numbers of the first whose commands failed
     unwaited_s: float = 0.0  # what was left of the last wait, if the plan had it cut short
+    slip_s: float = 0.0  # of a result's neighbour: the error of its delays; see slip.py
 
 
 class Phases(Struct, frozen=True):

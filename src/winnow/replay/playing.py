@@ -13,6 +13,7 @@ from winnow.replay.judgement import ReplayFacts
 from winnow.replay.learn.leadership import is_unsettling
 from winnow.replay.plan import ReplayPlan, keeping_its_calm
 from winnow.replay.roles import Roles
+from winnow.replay.slip import SlipMeter
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
@@ -33,6 +34,12 @@ _MOST_PASSED = 6  # each costs a whole `grace`
 Casts = dict[int, tuple[int, ...]]
 
 
+def _inputs_around_delays(cues: Iterable[Cue]) -> set[int | None]:
+    """The numbers of each two inputs of a burst that have a wait between them."""
+    pairs = ({one.number, later.number} for one, later in pairwise(cues) if later.line.wait_s)
+    return set().union(*(each for each in pairs if None not in each))
+
+
 class ReplayPlayer(Player):
     def __init__(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> None:
         super().__init__(run, gate, roles)
@@ -51,6 +58,10 @@ class ReplayPlayer(Player):
         self._most_delivered = 0
         self._rounds_began_at = [0]  # among the records
         self._first_round: tuple[list[Record], Casts] | None = None
+        self._slip = SlipMeter(run.testbed)
+        self._timed = _inputs_around_delays(plan.cues) if plan.is_neighbour else set()
+        if self._timed:
+            run.testbed.before_each_iteration = self._slip.look
 
     @property
     def first_round(self) -> tuple[list[Record], Casts]:
@@ -156,6 +167,8 @@ class ReplayPlayer(Player):
 
     def _put_in(self, cue: Cue) -> None:
         self._watch_master(cue.line)
+        if cue.number in self._timed:
+            self._slip.note_input(self._gate.late_s if cue.line.wait_s else 0.0)
         super()._put_in(cue)
         if cue.number is not None:
             self._last_input_s = self._testbed.now_s
@@ -268,6 +281,7 @@ class ReplayPlayer(Player):
             orderings_met=tuple(f"{line}.{place}" for line, place in met),
             delivered=self._most_delivered,
             unwaited_s=self._unwaited_s,
+            slip_s=self._slip.slip_s(),
             failed_inputs=tuple(self._run.summary().failed_inputs[:MAX_LISTED_EDGES]),
         )
 

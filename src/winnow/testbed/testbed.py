@@ -57,7 +57,7 @@ class Testbed(Deployment):
         self.is_still = False
         self.commands: dict[str, CommandFate] = {}  # of inputs
         self.inputs = 0
-        self.before_each_iteration: Callable[[], None] | None = None  # waits for a debugger
+        self.before_each_iteration: Callable[[], None] | None = None
         self.failed_commands: list[str] = []  # how each of the inputs' commands failed
         self.changed_s = 0.0  # when the controller last changed a switch
         self.spin_watch = SpinWatch(self.target.check.grace_s, self.recording.warn)

@@ -134,6 +134,7 @@ class Gate:
         self._watching_since = self._now
         self._ready_since_s: float | None = None
         self.wake_at_s = float("inf")
+        self.late_s = 0.0  # by how much the latest wait before a line was too long
 
     # What the testbed tells it.
 
@@ -265,6 +266,7 @@ class Gate:
                 due_s[OrderingKey(index, place)] = began_s + ordering.wait_s
         latest = max(due_s, key=due_s.__getitem__)
         if self._now.now_s >= due_s[latest]:
+            self.late_s = self._now.now_s - due_s[latest]
             return True
         self._binding.add(latest)
         self.wake_at_s = due_s[latest]
