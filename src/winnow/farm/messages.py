@@ -205,6 +205,7 @@ class Replay(_Tagged, frozen=True):
     real_time: bool = False
     has_rival: bool = False  # a busy loop shares its core
     in_batch: bool = False  # it is one of the five for a certificate
+    keeps_evidence: bool = False  # in its log, if it fails
 
 
 class Assemble(_Tagged, frozen=True):
@@ -247,6 +248,7 @@ class Audit(_Tagged, frozen=True):
     first_guess: Diagnosis | None = None  # what a failing trace is said to show
     # The places of the traces to check, if the file is a pack of a night. Its plans are in `logs`.
     in_pack: tuple[int, ...] = ()
+    keeps_evidence: bool = False  # as in the Replay
 
 
 class Fuzz(_Tagged, frozen=True):

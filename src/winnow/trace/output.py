@@ -12,6 +12,7 @@ from winnow.trace.events import Trace
 from winnow.trace.targets.layout import machine_count
 
 OUTPUT = "output"
+EVIDENCE = "evidence"  # whole logs and more, if a farm was asked for them; see report/evidence.py
 
 # Enough for all of a minimal trace and for the last bursts of a long one, at under a megabyte.
 MOST_LINES = 2000

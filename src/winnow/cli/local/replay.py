@@ -6,6 +6,7 @@ import os
 import tempfile
 import time
 from collections import Counter
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -100,13 +101,13 @@ def replay(
     could be judged, or if the build may have kept one from being judged. A trace carries its
     controller, so replaying one runs its author's code.
     """
-    from winnow.cli.local.keeping import folder_for_runs, keep_replay
     from winnow.cli.local.step_prompt import StepPrompt
     from winnow.fixes.judging import judged_by, replay_in_turn, under_each_judge
     from winnow.fixes.replaying import side_by_side
     from winnow.replay.driver import Replayer
     from winnow.replay.plan import most_rounds_of
     from winnow.replay.stepping import SteppingReplayer
+    from winnow.report.evidence import completed, folder_for_runs
     from winnow.report.router_words import in_routers_words
     from winnow.testbed.options import Options
 
@@ -134,12 +135,15 @@ def replay(
         for name in names:
             check_output(made_folder(logs) / name)
 
+    if keep and any(made_folder(keep).iterdir()):
+        raise BadInputError(f"{keep} holds files already (give --keep a new or empty folder)")
+
     sought = trace.summary.violation
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
     with (
         tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch,
-        folder_for_runs(keep) as runs,
+        folder_for_runs(keep) if keep else nullcontext() as runs,
     ):
         replayers = [Replayer(trace, it, Options(evidence=runs)) for it in targets if not step]
         stepping = partial(SteppingReplayer, real_time=real_time, debugged=debugged)
@@ -157,7 +161,8 @@ def replay(
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
             if runs:
-                note(f"  Its evidence is in {keep_replay(runs, attempt.run_id, index + 1, log)}")
+                folder = completed(runs, attempt.run_id, log).rename(runs.with_name(log.stem))
+                note(f"  Its evidence is in {folder}")
             seen = attempt.violation or attempt.doubted_violation
             is_sought = attempt.outcome == "reproduced" or (
                 attempt.doubted_violation

@@ -92,6 +92,7 @@ class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
     real_time: bool = True  # or else idle time is skipped
     # Variations of a result that the same job replays as often, since a check has hundreds.
     others: Annotated[tuple[BlobId, ...], Meta(max_length=MAX_TRACES_IN_A_JOB - 1)] = ()
+    keeps_evidence: bool = False  # of each replay that fails, as `winnow replay --keep` does
 
     @property
     def traces(self) -> tuple[str, ...]:

@@ -44,6 +44,7 @@ from winnow.trace import hashing
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover, records_in
+from winnow.trace.output import EVIDENCE
 from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
@@ -375,6 +376,13 @@ class Frontend:
                 return (await _examine(whole, self._users_slots))[2]
         return None
 
+    async def evidence_in(self, log: str) -> bytes | None:
+        """The archive that a replay's log carries, if it was asked to keep its evidence."""
+        blobs = self._storage.blobs
+        async with self._users_slots:
+            whole = await whole_trace(await blobs.get(log), blobs)
+            return (await vet(parse_cover, whole)).attachments.get(EVIDENCE)
+
     async def _marks_in(self, log: str) -> tuple[set[str], int]:
         """The teams that have saved a file, or none while it is lost, and its log's version."""
         page = await self._storage.ledger.read(log)
@@ -448,7 +456,11 @@ class Frontend:
             cores=wanted.cores,
             trace=wanted.trace,
             replaying=jobs.Replaying(
-                times, stored.blob if stored else None, wanted.real_time, wanted.others
+                times,
+                stored.blob if stored else None,
+                wanted.real_time,
+                wanted.others,
+                wanted.keeps_evidence,
             ),
             team=commission.team,
             priority=commission.priority,

@@ -163,7 +163,7 @@ class ReplayRun(LoggedRun):
         self._record(Started(number, _WHOLE, kind="" if trace == self._trace else trace))
         replay = Replay(trace, number, _WHOLE, keep_log=True, is_whole=True)
         replay = replace(replay, build=self._wanted.build, real_time=self._wanted.real_time)
-        return replay, REPLAY_LIMIT_S
+        return replace(replay, keeps_evidence=self._wanted.keeps_evidence), REPLAY_LIMIT_S
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         """Counts the retries that were made. One that was stopped or lacked a file was not."""
@@ -190,6 +190,7 @@ class ReplayRun(LoggedRun):
                     is_whole=True,
                     build=work.build,
                     real_time=self._wanted.real_time,
+                    keeps_evidence=work.keeps_evidence,
                 )
                 self._audits.add((work, outcome), audit, self._makers[work.number])
             case _:

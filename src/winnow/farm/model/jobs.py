@@ -257,6 +257,7 @@ class Replaying(Struct, frozen=True):
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
     real_time: bool = True  # or else idle time is skipped
     others: tuple[str, ...] = ()  # further traces, which share `times` equally with the job's own
+    keeps_evidence: bool = False  # in the log of each replay that fails
 
 
 class Job(Struct, frozen=True, kw_only=True):

@@ -28,7 +28,7 @@ from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import parse_cover, parse_trace
-from winnow.trace.output import OUTPUT
+from winnow.trace.output import EVIDENCE, OUTPUT
 from winnow.trace.targets.target import Target
 
 
@@ -49,10 +49,11 @@ def check_log(
     log = parse_trace(data)
     inputs = sum(isinstance(record, Input) for record in log.records)
     has_skipped = log.summary.clock != "real" and not plan.is_neighbour
+    attachments = {ATTEMPT, PLAN, OUTPUT, *[EVIDENCE] * audit.keeps_evidence}
     flaws = {
         "has another plan than the trace gives": not _is_same_plan(stored_plan(log), plan),
         "is of another topology": log.header.topology != replayer.planner.topology_of(subsequence),
-        "has attachments of its own": not log.attachments.keys() <= {ATTEMPT, PLAN, OUTPUT},
+        "has attachments of its own": not log.attachments.keys() <= attachments,
         "miscounts its inputs": log.summary.inputs != inputs,
         "miscounts its orderings": attempt.orderings != plan.orderings,
         "ran on another clock": log.summary.speed != 1 or (audit.real_time and has_skipped),

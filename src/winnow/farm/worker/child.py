@@ -208,6 +208,8 @@ class Child:
             self._heed_abort()
             if time.monotonic() > request.start_by_s:
                 return ChildAnswer()
+            if request.keeps_evidence:
+                return self._attempt_with_evidence(request)
             attempt = self._replayer.attempt(
                 request.subsequence,
                 self._file if request.keep_log else None,
@@ -217,6 +219,18 @@ class Child:
         finally:
             self._is_abortable = False
         return ChildAnswer(attempt=attempt, file=self._written())
+
+    def _attempt_with_evidence(self, request: child_requests.RunAttempt) -> ChildAnswer:
+        from winnow.report.evidence import folder_for_runs, log_with_evidence
+
+        assert self._trace is not None and self._replayer is not None
+        with folder_for_runs(self._file.parent) as runs:
+            options = Options(evidence=runs)
+            replayer = Replayer(self._trace, self._build, options, self._replayer.study)
+            attempt = replayer.attempt(request.subsequence, self._file, request.real_time)
+            is_hit = attempt.outcome == "reproduced"
+            log = log_with_evidence(runs, attempt.run_id, self._file) if is_hit else self._written()
+        return ChildAnswer(attempt=attempt, file=log)
 
 
 def _expect_a_burst(events: int) -> bool:

@@ -59,6 +59,7 @@ class RunAttempt(ChildRequest, frozen=True):
     start_by_s: float  # on the monotonic clock
     real_time: bool = False
     has_rival: bool = False
+    keeps_evidence: bool = False
 
 
 class BuildResult(ChildRequest, frozen=True):

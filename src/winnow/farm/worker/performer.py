@@ -214,7 +214,12 @@ class SandboxedPerformer:
         try:
             subsequence = None if replay.is_whole else replay.subsequence
             request = child_requests.RunAttempt(
-                subsequence, replay.keep_log, start_by_s, replay.real_time, replay.has_rival
+                subsequence,
+                replay.keep_log,
+                start_by_s,
+                replay.real_time,
+                replay.has_rival,
+                replay.keeps_evidence,
             )
             own_cores = self._cores.of(self._worker, *task.helpers)
             with self._cores.lent_to(own_cores, self._children.pid):

@@ -22,6 +22,7 @@ from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.system.addresses import ProcessId
 from winnow.testbed.system.deaths import CORES_VARIABLE
 
+LEFT_OUT = "left-out.txt"
 MOST_LOG_BYTES = 256 << 20  # for each process. The earlier half of a longer log is dropped
 MOST_FOLDER_BYTES = 1 << 30  # for all the folders together
 
@@ -78,7 +79,7 @@ class EvidenceFolder:
         lines = (f"{it.relative_to(self._folder)}: {why}\n" for it, why in self._left_out.items())
         with suppress(OSError):
             if text := "".join(lines):
-                (self._folder / "left-out.txt").write_text(text, errors="replace")
+                (self._folder / LEFT_OUT).write_text(text, errors="replace")
 
     def _folders(self) -> Iterable[tuple[Path, Path]]:
         """Each folder that holds anything, once, and where its copy goes."""

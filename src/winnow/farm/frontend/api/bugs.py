@@ -11,7 +11,9 @@ from winnow.farm.bugs.service import RECENT_S
 from winnow.farm.frontend import duplicates
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, Key, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.frontend.evidence import ask_for_evidence
 from winnow.farm.intake.shapes import DuplicatePage, Unpacked
+from winnow.farm.model.jobs import Job
 from winnow.trace.errors import BadInputError
 
 router = JsonRouter(prefix="/v1/bugs")
@@ -61,6 +63,16 @@ async def list_duplicates(
 async def unpack(farm: Farm, bugs: Bugs, _: Submitter, bug: Id) -> Unpacked:
     """Give a few more of the bug's packed duplicates jobs, so that a fix can be checked on them."""
     return Unpacked(await duplicates.unpack_duplicates(farm.coordinator, bugs, bug))
+
+
+@router.post("/{bug}/evidence")
+async def keep_evidence(
+    farm: Farm, own: Own, bugs: Bugs, token: Submitter, bug: Id, key: Key
+) -> Job:
+    """Start a job that replays the bug's result for its evidence. See /v1/jobs/JOB/evidence."""
+    failure = await farm.prove(own.job(bugs.bug(bug).job))
+    await farm.require_writable()
+    return await ask_for_evidence(farm.coordinator, failure, key, token.name)
 
 
 @router.post("/{bug}/merge")

@@ -11,6 +11,7 @@ from fastapi.responses import StreamingResponse
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own, Submitter
 from winnow.farm.frontend.api.routing import JsonRouter
+from winnow.farm.frontend.evidence import evidence_of
 from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.intake import shapes
 from winnow.farm.messages import new_session
@@ -89,6 +90,18 @@ async def result(farm: Farm, own: Own, found: NamedJob) -> StreamingResponse:
     job found.
     """
     return await download(farm, own, found.file())
+
+
+@router.get("/jobs/{job}/evidence")
+async def evidence(farm: Farm, found: NamedJob) -> StreamingResponse:
+    """Download the logs, state folders, cores and packets of a failing replay, as a .tar.gz."""
+    archive = await evidence_of(farm.coordinator, found)
+    headers = {
+        "Content-Length": str(len(archive)),
+        "Content-Disposition": f'attachment; filename="evidence-{found.job}.tar.gz"',
+        "X-Content-Type-Options": "nosniff",
+    }
+    return StreamingResponse([archive], 200, headers, "application/octet-stream")
 
 
 @router.get("/nights/{job}")

@@ -13,13 +13,15 @@ from msgspec.structs import replace
 
 from winnow.farm.bugs.records import Bug, BugFilter, BugState
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, NamedJob, Own
-from winnow.farm.frontend.api.reading import download, seen_by, view_of
+from winnow.farm.frontend.api.reading import download, evidence, seen_by, view_of
+from winnow.farm.frontend.evidence import ask_for_evidence, latest_evidence_job, log_with_evidence
 from winnow.farm.frontend.web.drawings import explanation_of, search_of, summary_of
 from winnow.farm.frontend.web.edits import edit_of, require_as_shown
 from winnow.farm.frontend.web.html import form_of, page, see
 from winnow.farm.frontend.web.session import Guest
 from winnow.farm.frontend.web.users import users_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job, State
+from winnow.farm.model.teams import within
 from winnow.trace.errors import BadInputError
 
 LISTED = 50
@@ -128,6 +130,7 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
     job = farm.coordinator.catalog.get(found.job)
     assert job is not None
     is_sorted = found.state != "unsorted"
+    keeping = latest_evidence_job(farm.coordinator, job) if is_sorted else None
     return page(
         "bug.html",
         visitor=visitor,
@@ -139,6 +142,8 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
         others=others[:MOST_BUGS],
         explanation=await explanation_of(farm, job, found.bug, found.bug) if is_sorted else "",
         key=uuid.uuid4().hex,
+        evidence_job=keeping,
+        has_evidence=bool(keeping and await log_with_evidence(farm.coordinator, keeping)),
     )
 
 
@@ -158,6 +163,12 @@ async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug
             return page(
                 "merge.html", visitor=visitor, bug=triage.bug(bug), into=triage.bug(into), key=key
             )
+        case {"action": ["keep-evidence"]}:
+            failure = await farm.prove(own.job(triage.bug(bug).job))
+            await farm.require_writable()
+            key = within(own.holder.team, f"evidence {failure.job} {key[:200]}")
+            job = await ask_for_evidence(farm.coordinator, failure, key, visitor.name)
+            return see(f"/jobs/{job.job}")
         case {"action": ["split"], "job": jobs}:
             changed = await triage.split(bug, tuple(jobs), key, visitor.name)
         case {"action": ["unmerge"]}:
@@ -213,7 +224,13 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
         bug=bug and triage.bug(bug),
         search=await search_of(farm, found) if has_search else "",
         now_unix_s=now_unix_s,
+        has_evidence=bool(await log_with_evidence(coordinator, found)),
     )
+
+
+@router.get("/jobs/{job}/evidence")
+async def download_evidence(farm: Farm, visitor: Guest, found: NamedJob) -> Response:
+    return await evidence(farm, found)
 
 
 @router.get("/jobs/{job}/story")
