@@ -34,7 +34,7 @@ from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 _WARNINGS_IN_AN_ERROR = 5
-_NEVER = 2**31 - 1
+_NEW_OBJECTS_TO_COLLECT, _NEVER = 10_000, 2**31 - 1
 
 
 def new_header(
@@ -173,14 +173,15 @@ def _with_enough_descriptors() -> Iterator[None]:
 @contextmanager
 def _without_full_collections() -> Iterator[None]:
     """Switches Python's full garbage collections off. With the tables of 400 switches, one takes a
-    tenth of a second, and the controller's heartbeats would wait that long.
+    tenth of a second, and the controller's heartbeats would wait that long. Only new objects are
+    collected, and so seldom that most of a burst's are gone by then.
     """
-    young, middle, old = gc.get_threshold()
-    gc.set_threshold(young, middle, _NEVER)
+    usual = gc.get_threshold()
+    gc.set_threshold(_NEW_OBJECTS_TO_COLLECT, _NEVER, _NEVER)
     try:
         yield
     finally:
-        gc.set_threshold(young, middle, old)
+        gc.set_threshold(*usual)
 
 
 @contextmanager

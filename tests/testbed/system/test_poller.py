@@ -1,13 +1,15 @@
-"""Long iterations, with a clock that the test moves."""
+"""Long iterations, with a clock that the test moves, and writes to many sockets."""
 
+import os
 import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
-from winnow.testbed.system.poller import Poller, Stalls, Wire
+from winnow.testbed.system import sending
+from winnow.testbed.system.poller import Poller, Stalls, Wire, reset_on_close
 
 
 class Bench:
@@ -21,10 +23,10 @@ class Bench:
 
     def start(self) -> None:
         self.poller = self._resources.enter_context(closing(Poller()))
-        onward, self._follower = self._wire(lambda _: None, is_urgent=True)
-        _, self._leader = self._wire(onward.write, is_urgent=True)
+        onward, self._follower = self.wire(lambda _: None, is_urgent=True)
+        _, self._leader = self.wire(onward.write, is_urgent=True)
 
-    def _wire(
+    def wire(
         self, on_data: Callable[[bytes], None], *, is_urgent: bool = False
     ) -> tuple[Wire, socket.socket]:
         with socket.create_server(("127.0.0.1", 0)) as server:
@@ -39,7 +41,7 @@ class Bench:
 
     def run_once(self, switches: int, each_s: float) -> None:
         for _ in range(switches):
-            _, far = self._wire(lambda _: self._work(each_s))
+            _, far = self.wire(lambda _: self._work(each_s))
             far.send(b"report")
         self.poller.serve(self.poller.wait(1))
         self.poller.flush()
@@ -79,3 +81,73 @@ def test_a_pause_that_even_heartbeats_sat_out_is_a_freeze(bench: Bench) -> None:
 def test_a_short_iteration_keeps_its_order_and_is_no_stall(bench: Bench) -> None:
     bench.run_once(switches=10, each_s=0.001)
     assert (bench.heard_at_s, bench.poller.stalls) == ([], Stalls())
+
+
+_MANY = sending.MOST_AT_ONCE + 20
+
+
+@pytest.fixture(params=["in one call", "on a system that lacks that call"])
+def crowd(
+    request: pytest.FixtureRequest, bench: Bench, monkeypatch: pytest.MonkeyPatch
+) -> list[tuple[Wire, socket.socket]]:
+    if request.param != "in one call":
+        monkeypatch.setattr(sending, "_queue_of", lambda _pid: None)
+    return [bench.wire(lambda _: None) for _ in range(_MANY)]
+
+
+def test_each_of_many_sockets_gets_its_own_bytes_once(
+    bench: Bench, crowd: list[tuple[Wire, socket.socket]]
+) -> None:
+    contents = [b"%d;" % number * (number + 1) for number in range(_MANY)]
+    for (wire, _), content in zip(crowd, contents, strict=True):
+        wire.write(content)
+    bench.poller.flush()
+    assert [far.recv(4096) for _, far in crowd] == contents
+    assert [(wire.sent_bytes, wire.has_unsent) for wire, _ in crowd] == [
+        (len(content), False) for content in contents
+    ]
+
+
+def test_a_reset_socket_among_many_is_known_as_aborted_and_harms_no_other(
+    bench: Bench, crowd: list[tuple[Wire, socket.socket]]
+) -> None:
+    for wire, _ in crowd:
+        wire.write(b"report")
+    (broken, far), (closed, _) = crowd.pop(5), crowd.pop(5)
+    reset_on_close(far)
+    far.close()
+    closed.close()
+    bench.poller.flush()
+    assert (broken.was_aborted, broken.has_unsent, broken.sent_bytes) == (True, False, 0)
+    assert {far.recv(4096) for _, far in crowd} == {b"report"}
+
+
+def test_a_full_socket_among_many_gets_all_its_bytes_in_order(
+    bench: Bench, crowd: list[tuple[Wire, socket.socket]]
+) -> None:
+    (full, far), written, received = crowd[3], b"", b""
+    while not full.has_unsent:
+        for wire, _ in crowd[:20]:
+            wire.write(b"")
+        full.write(piece := os.urandom(60_000))
+        written += piece
+        bench.poller.flush()
+    while len(received) < len(written):
+        with suppress(BlockingIOError):
+            received += far.recv(1 << 20)
+        bench.poller.serve(bench.poller.wait(0))
+        bench.poller.flush()
+    assert received == written
+
+
+def test_many_sockets_are_written_without_a_call_for_each(
+    bench: Bench, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if not sending._queue_of(os.getpid()):
+        pytest.skip("this system refuses io_submit")
+    crowd = [bench.wire(lambda _: None) for _ in range(_MANY)]
+    for wire, _ in crowd:
+        wire.write(b"report")
+    monkeypatch.setattr(Wire, "flush", lambda _: pytest.fail("one was written by itself"))
+    bench.poller.flush()
+    assert {far.recv(4096) for _, far in crowd} == {b"report"}

@@ -25,6 +25,8 @@ _ANNOUNCEMENT = re.compile(
 _CHAINED = "During handling of the above exception", "The above exception was the direct"
 _OPTIONS_WITH_VALUES = ("-W", "-X")
 _WATCHED, _DIED, _CUT = "python-is-watched", "main-thread-died", "tracebacks-are-cut"
+_WATCH = re.compile(rf"^(\w+)-(\w+) .*/memfd:winnow-{_WATCHED}", re.MULTILINE)
+_WHOLE_WATCH_BYTES = 8192
 
 
 @dataclass
@@ -41,6 +43,7 @@ class TracebackWatch:
     def __init__(self) -> None:
         self._readings: defaultdict[Member, _Reading] = defaultdict(_Reading)
         self._headless: set[int] = set()  # the unwatched processes whose main threads may have died
+        self._watches: dict[int, Path] = {}  # each leads to its mapping for as long as that is whole
 
     def saw(self, member: Member, line: str) -> None:
         reading, line = self._readings[member], without_colours(line)
@@ -86,11 +89,21 @@ class TracebackWatch:
             for pid in member.process.probe.descendants() if member.process else ():
                 if _count_threads(pid) < 2:
                     continue
-                if _DIED in _signs_in(pid):
+                if self._has_died(pid):
                     return f"the main thread of {member} has died of an exception"
                 if pid in self._headless:
                     return f"the main thread of {member} may have died, by a traceback in its log"
         return ""
+
+    def _has_died(self, pid: int) -> bool:
+        with suppress(OSError, KeyError):
+            if _WATCHED in self._watches[pid].readlink().name:
+                return False
+        maps = _maps_of(pid)
+        watch = _WATCH.search(maps)
+        if watch and int(watch[2], 16) - int(watch[1], 16) == _WHOLE_WATCH_BYTES:
+            self._watches[pid] = Path(f"/proc/{pid}/map_files/{watch[1]}-{watch[2]}")
+        return f"/memfd:winnow-{_DIED}" in maps
 
 
 def _count_threads(pid: int) -> int:
@@ -99,11 +112,14 @@ def _count_threads(pid: int) -> int:
     return 0
 
 
-def _signs_in(pid: int) -> set[str]:
+def _maps_of(pid: int) -> str:
     with suppress(OSError):
-        maps = os.fsdecode(Path(f"/proc/{pid}/maps").read_bytes())
-        return {*re.findall(r"/memfd:winnow-([a-z-]+)", maps)}
-    return set()
+        return os.fsdecode(Path(f"/proc/{pid}/maps").read_bytes())
+    return ""
+
+
+def _signs_in(pid: int) -> set[str]:
+    return {*re.findall(r"/memfd:winnow-([a-z-]+)", _maps_of(pid))}
 
 
 def _begins_at(pid: int, frame: re.Match[str]) -> bool:

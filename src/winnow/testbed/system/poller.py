@@ -13,14 +13,16 @@ import select
 import socket
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple, Protocol
 
 from winnow.testbed.system.core_waits import CoreWaits
 from winnow.testbed.system.owners import far_end
+from winnow.testbed.system.sending import MOST_AT_ONCE, write_together
 
 _READ_BYTES = 1 << 16
+_FEWEST_AT_ONCE = 16  # sockets, for which one system call costs less than one each
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
@@ -180,10 +182,15 @@ class Poller:
 
     def flush(self) -> None:
         while self.unflushed:
-            wires, self.unflushed = self.unflushed, {}
-            for wire in wires:
-                wire.flush()
-                self.keep_up()
+            wires, self.unflushed = list(self.unflushed), {}
+            for first in range(0, len(wires), MOST_AT_ONCE):
+                batch: Sequence[Buffered] = wires[first : first + MOST_AT_ONCE]
+                if len(batch) >= _FEWEST_AT_ONCE:
+                    batch = Wire.flush_together(batch)
+                    self.keep_up()
+                for wire in batch:
+                    wire.flush()
+                    self.keep_up()
 
     def acknowledge(self) -> None:
         """Sends the TCP acknowledgements that the kernel would delay.
@@ -244,17 +251,41 @@ class Wire:
         if not self.is_open:
             return
         try:
-            sent_bytes = self._socket.send(self._unsent)
-            del self._unsent[:sent_bytes]
-            self.sent_bytes += sent_bytes
-        except BlockingIOError:
-            pass
+            result = self._socket.send(self._unsent)
         except OSError as error:
+            result = -(error.errno or errno.EIO)
+        self._note_sent(result)
+        self._see_to_the_rest()
+
+    @staticmethod
+    def flush_together(batch: Sequence[Buffered]) -> list[Buffered]:
+        """Flushes the TCP connections among these in one system call. Returns those that are still
+        to be flushed.
+        """
+        wires = [each for each in batch if isinstance(each, Wire) and each.is_open]
+        wires = [each for each in wires if len(each._unsent) <= _READ_BYTES]  # as all is copied
+        descriptors = [each._socket.fileno() for each in wires]
+        results = write_together(descriptors, [each._unsent for each in wires])
+        sent = dict(zip(wires, results, strict=False))
+        for wire, result in sent.items():
+            wire._note_sent(result)
+        for wire in sent:  # this may end a connection, whose owner may then flush or close others
+            wire._see_to_the_rest()
+        return [each for each in batch if each not in sent]
+
+    def _note_sent(self, result: int) -> None:
+        """Takes the number of bytes that have gone, or minus the number of an error."""
+        if result >= 0:
+            del self._unsent[:result]
+            self.sent_bytes += result
+        elif result != -errno.EAGAIN:
             # `read` reports the broken connection, after the data that did arrive.
             self._unsent.clear()
-            self._note_error(error.errno)
+            self._note_error(-result)
         self._poller.unacknowledged.discard(self)
-        if not (self._unsent or self._waits_for_room):
+
+    def _see_to_the_rest(self) -> None:
+        if not (self._unsent or self._waits_for_room) or not self.is_open:
             return
         # Whoever writes to an urgent wire is held back instead. A switch cannot be.
         if self.is_backed_up and not self._is_urgent:
