@@ -235,7 +235,13 @@ static __attribute__((noinline)) long look(const char *path) {
 }
 int main(int count, char **words) {
     struct rusage usage;
+    creat(words[2], 0600); /* a few ticks before the first skip, which makes it old */
+    for (clock_t began = clock(); clock() - began < CLOCKS_PER_SEC / 30;)
+        continue;
     sleep(100);
+    for (int round = 0; round < 5000; round++)
+        if (look(words[2]) || !S_ISREG(status.st_mode))
+            return 1;
     for (int round = 0; round < 5000; round++)
         if (look("/dev/full") || !S_ISCHR(status.st_mode) || look("/no/such/file") != -2)
             return 1;
@@ -261,4 +267,5 @@ def test_a_look_at_an_old_file_costs_no_stop_and_a_new_file_still_shows_skipped_
 ) -> None:
     program, source = tmp_path / "looker", _LOOKS_AT_FILES.replace("CALL", call).encode()
     subprocess.run(["cc", "-static-pie", "-xc", "-o", program, "-"], input=source, check=True)
-    assert int(bench.finish(bench.start(str(program), str(tmp_path / "new")))) < 1000
+    paths = program, tmp_path / "new", tmp_path / "early"
+    assert int(bench.finish(bench.start(*map(str, paths)))) < 1000

@@ -44,7 +44,7 @@ bool make_clock(void)
     if (shared == MAP_FAILED)
         return false;
     lead_ns = &shared->lead_ns;
-    shared->first_skip_s = NEVER;
+    shared->first_skip_ns = NEVER;
     return true;
 }
 

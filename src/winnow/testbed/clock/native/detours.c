@@ -40,12 +40,16 @@ __asm__(".pushsection .rodata\n"
         "    mov %rdx, %r11; after_buffer:\n" /* every system call overwrites r11 and rcx */
         "    movabs $0, %rcx; after_limit:\n"
         "    mov (%rcx), %rcx\n"
-        "    cmp %rcx, 72(%r11); jge 2f\n" /* st_atime, st_mtime and st_ctime */
-        "    cmp %rcx, 88(%r11); jge 2f\n"
-        "    cmp %rcx, 104(%r11); jge 2f\n"
+        "    .irp stamp, 72, 88, 104\n" /* st_atim, st_mtim and st_ctim */
+        "    imul $1000000000, \\stamp(%r11), %rax\n"
+        "    add \\stamp + 8(%r11), %rax\n"
+        "    cmp %rcx, %rax; jge 2f\n"
+        "    .endr\n"
+        "    xor %eax, %eax\n"
         "1:  .byte 0xe9; .long 0; after_onward:\n"
         "2:  mov $0, %eax; after_second_number:\n"
         "    .byte 0xe9; .long 0; after_back:\n"
+        "    .org detour + " TEXT_OF(DETOUR_BYTES) "\n" /* which fails if it is longer */
         ".popsection");
 #define FROM_RSI_TO_R11 0xf3 /* the last byte of that `mov`, if the buffer is the second argument */
 
@@ -131,7 +135,7 @@ void add_detour(struct thread *thread, registers *call, int buffer_argument)
         fill_in(&draft, after_lead, group->shared_clock + offsetof(struct shared_clock, lead_ns), 8);
         fill_in_jump(&draft, after_uptime, call->rip);
     } else {
-        long limit = group->shared_clock + offsetof(struct shared_clock, first_skip_s);
+        long limit = group->shared_clock + offsetof(struct shared_clock, first_skip_ns);
         fill_in(&draft, after_number, call->orig_rax, 4);
         fill_in(&draft, after_second_number, call->orig_rax, 4);
         if (buffer_argument == 1)

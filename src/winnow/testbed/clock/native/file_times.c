@@ -49,9 +49,9 @@ bool make_marker(void)
  * would change a time that some process has already seen. */
 bool mark_file_time(void)
 {
-    if (shared->first_skip_s == NEVER) { /* until now, a detour may have shown any stamp */
+    if (shared->first_skip_ns == NEVER) { /* until now, a detour may have shown any stamp */
         latest_shown_ns = real_ns(CLOCK_REALTIME);
-        shared->first_skip_s = latest_shown_ns / SECOND_NS - 1; /* a stamp can be a tick behind */
+        shared->first_skip_ns = latest_shown_ns - SECOND_NS; /* a stamp can be a tick behind */
     }
     struct stat status = {0}, before;
     /* The kernel gives a stamp that is finer than its tick only if the last one has been read. */
@@ -75,6 +75,7 @@ void note_lead_of_files(void)
         periods = realloc(periods, period_room * sizeof *periods);
     }
     periods[period_count++] = (struct period){marked_ns, *lead_ns};
+    shared->first_skip_ns = periods[0].first_stamp_ns; /* the run's own files are often just older */
 }
 
 static int64_t lead_at(int64_t stamp_ns)

@@ -21,7 +21,7 @@ struct pace {
 #define CLOCK_COUNT 16
 struct shared_clock {
     int64_t lead_ns;
-    int64_t first_skip_s; /* the machine's time of day then, or later than any until then */
+    int64_t first_skip_ns; /* a file with an earlier stamp needs no mending. See file_times.c */
     struct pace paces[PACE_COUNT];
     int64_t offsets_ns[CLOCK_COUNT]; /* from the monotonic clock, once the first pace has changed */
 };
