@@ -43,7 +43,7 @@ class TracebackWatch:
     def __init__(self) -> None:
         self._readings: defaultdict[Member, _Reading] = defaultdict(_Reading)
         self._headless: set[int] = set()  # the unwatched processes whose main threads may have died
-        self._watches: dict[int, Path] = {}  # each leads to its mapping for as long as that is whole
+        self._watches: dict[int, Path] = {}  # each is a link while its mapping is whole
 
     def saw(self, member: Member, line: str) -> None:
         reading, line = self._readings[member], without_colours(line)
