@@ -66,6 +66,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A night belongs to the farm](a-night-belongs-to-the-farm.md)
 - [Entries by experiment](entries-by-experiment.md)
 - [Sorting failures by a few replays](sorting-by-a-few-replays.md)
+- [A known bug inside a result](a-known-bug-inside-a-result.md)
 - [What real nights showed about the list of bugs](what-real-nights-showed.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)

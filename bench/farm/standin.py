@@ -35,6 +35,7 @@ from winnow.trace.violation import Violation, Witness
 
 TARGET = Target("stand-in", ("true",))
 TOPOLOGY = Topology((1,))
+_ROAD = "planted"  # the inputs of every result, in words
 
 Watcher = Callable[[Literal["start", "end"], str, Replay], None]
 
@@ -110,7 +111,7 @@ class StandinPerformer:
                 for blob in logs.values():
                     await self._blobs.get(blob)
                 blob = await self._blobs.put(msgspec.json.encode(certificate))
-                return messages.Assembled(blob, "planted" if certificate.diagnosis else "")
+                return messages.Assembled(blob, _ROAD if certificate.diagnosis else "")
             case messages.Audit():
                 return await self._audit(task.work)
             case messages.Fuzz(book=str(), seconds=seconds):
@@ -161,7 +162,7 @@ class StandinPerformer:
         attempt = planted.bug.attempt(replay.subsequence, self._chance)
         attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
         if attempt.outcome == "reproduced":
-            attempt = replace(attempt, diagnosis=planted.mistake)
+            attempt = replace(attempt, diagnosis=planted.mistake, road=_ROAD)
         if planted.detail_bytes:  # like real details, these pack to a quarter of their size
             attempt = replace(
                 attempt, reason=self._chance.randbytes(planted.detail_bytes // 4).hex() * 2

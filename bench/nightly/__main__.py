@@ -3,6 +3,7 @@
     python -m bench.nightly kestrel16 --minutes 60 -o out/night           on the farm at WINNOW_URL
     python -m bench.nightly heron --minutes 20 --workers 8 -o out/night   on a farm on this machine
     python -m bench.nightly kestrel400 --campaigns 500 -o out/night       campaigns, and no night
+    python -m bench.nightly kestrel16 --late leaked-grant -o out/night    it is on from half-time
     python -m bench.nightly FILE.toml -t ring:8 --prefix MY --bugs a b -o out/night
 
 The last form is for a controller that reads which of its bugs are on from MY_BUGS. The farm is told
@@ -12,6 +13,7 @@ Each result must also verify, be of the bug that its recording shows, and pass o
 """
 
 import argparse
+import math
 import random
 import secrets
 import sys
@@ -29,7 +31,7 @@ from bench.farm.rig import farm_or_local
 from bench.found.subjects import SUBJECTS, NotingSubject, PlantedBug, Subject
 from bench.meanwhile import worker_seconds
 from bench.nightly.table import Listed, NightRecord, the_list, the_table
-from bench.nightly.truth import Judge, build_with
+from bench.nightly.truth import Judge, as_until, build_with
 from winnow.cli.connection import patiently
 from winnow.cli.farm.jobs import follow
 from winnow.farm.client import Client
@@ -108,6 +110,7 @@ def _judge(judge: Judge, night: NightRecord, sample: int, save: Callable[[], obj
             bugs = list(pool.map(lambda each: bug_of(*each), jobs))
         night.truth.update(zip((job.job for job, _ in jobs), bugs, strict=True))
         save()
+        print(f"{len(jobs)} more are labelled.", file=sys.stderr, flush=True)
 
     results = [(job, entry) for entry in night.entries for job in entry.results]
     judge_all([(job, entry) for job, entry in results if job.job == entry.bug.job], rounds=3)
@@ -119,7 +122,7 @@ def _judge(judge: Judge, night: NightRecord, sample: int, save: Callable[[], obj
     unexamined = [(job, it) for it in night.listed for job in it.jobs if job.state == "duplicate"]
     for entry in night.listed:
         unexamined += [(like, entry) for like, count in entry.packed for _ in range(count)]
-    for job, entry in random.sample(unexamined, min(sample, len(unexamined))):
+    for job, entry in random.sample(unexamined, min(sample * judge.has_time, len(unexamined))):
         entry.sampled.append(job if job.trace else judge.one_of(job))
     judge_all([(job, entry) for entry in night.listed for job in entry.sampled], rounds=1)
 
@@ -156,6 +159,8 @@ def main() -> None:
     add("--bugs", nargs="+", default=[], help="with a target file: their names")
     add("--wait-s", type=float, default=300, help="for the jobs that are open when the time is up")
     add("--sample", type=int, default=400, help="unexamined failures to check")
+    add("--label-s", type=float, default=math.inf, help="for all checks; the results go first")
+    add("--late", nargs="+", default=[], help="bugs that are off for the night's first half")
     add("--keep-traces", action="store_true", help="of all that was searched or checked")
     wanted = parser.parse_args()
     subject = _subject_of(wanted)
@@ -168,7 +173,12 @@ def main() -> None:
             target = build_with(subject, bugs, Path(scratch))
             return replace(target, name=f"{target.name}-{name}")
 
-        night = _run(client, subject, build([*subject.bugs]), wanted)
+        target, late_unix_s = build([*subject.bugs]), round(time.time() + 30 * wanted.minutes)
+        if wanted.late:
+            early = build([each for each in subject.bugs if each not in wanted.late])
+            target = as_until(target, early, late_unix_s)
+        night = _run(client, subject, target, wanted)
+        night = replace(night, late=dict.fromkeys(wanted.late, late_unix_s))
 
         def save() -> None:
             (wanted.folder / "night.json").write_bytes(msgspec.json.encode(night))
@@ -176,7 +186,8 @@ def main() -> None:
         save()
         print("The night is over. Checking its list.", file=sys.stderr, flush=True)
         if subject.bugs:
-            judge = Judge(client, {bug: build([bug]) for bug in subject.bugs}, build([]))
+            builds = {bug: build([bug]) for bug in subject.bugs}
+            judge = Judge(client, builds, build([]), wanted.label_s)
             _judge(judge, night, wanted.sample, save)
         if wanted.keep_traces:
             _keep_traces(client, night, wanted.folder)

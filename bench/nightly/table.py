@@ -44,6 +44,7 @@ class NightRecord(Struct):
     flaws: dict[str, str] = {}  # of each result, or ""
     report: NightReport | None = None
     filled_s: float = 0.0  # until the farm was busy
+    late: dict[str, float] = {}  # the bugs that were off at first, with the time they came on
 
     @property
     def entries(self) -> list[Listed]:
@@ -114,12 +115,18 @@ def the_table(night: NightRecord) -> Iterator[str]:
         "Results that verify, are of their recordings' bugs and pass on the correct build (all)": (
             dict(Counter(flaw or "all three" for flaw in night.flaws.values()))
         ),
+        "Seconds until a late bug was listed: since it came on; since its first failure (180)": {
+            bug: f"{by_bug[bug][0].listed_unix_s - on_unix_s:.0f}; {waits_s[bug]:.0f}"
+            if bug in by_bug
+            else "never"
+            for bug, on_unix_s in night.late.items()
+        },
         "Failures; results; results in doubt; unsorted failures": (
             f"{failures}; {sum(job.state == 'done' for job in jobs)}; "
             f"{sum(bool(job.doubt) for job in jobs)}; "
             f"{failures - sum(each.bug.failures for each in night.entries)}"
         ),
-        "Entries with neither experiment; with walks alone; with second searches alone": (
+        "Entries with no experiment; with joins alone; with second searches alone": (
             f"{_entries(jobs)}; {_entries(jobs, walks=True)}; {_entries(jobs, searches_again=True)}"
         ),
         "Matches, and their median worker-seconds; the same for results": "; ".join(

@@ -1,5 +1,6 @@
 """Finds out which planted bug a trace really shows, by replaying it on builds with one bug on."""
 
+import os
 import random
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from itertools import compress
 from pathlib import Path
+from threading import Semaphore
 
 from msgspec.structs import replace
 
@@ -35,14 +37,29 @@ def build_with(subject: Subject, bugs: list[str], folder: Path) -> Target:
     return replace(target, env={**target.env, f"{vars(subject)['prefix']}_BUGS": ",".join(bugs)})
 
 
+def as_until(target: Target, early: Target, unix_s: int) -> Target:
+    """One build, whose replicas get the environment of `early` if they start before that time."""
+    changed = (f"{name}={value}" for name, value in early.env.items() - target.env.items())
+    script = f'[ "$(date +%s)" -lt {unix_s} ] && export {" ".join(changed)}; exec "$@"'
+    return replace(target, command=("sh", "-c", script, "sh", *target.command))
+
+
 class Judge:
     """The farm's own workers make the replays. Threads may share one judge."""
 
-    def __init__(self, client: Client, builds: Mapping[str, Target], correct: Target) -> None:
+    def __init__(
+        self, client: Client, builds: Mapping[str, Target], correct: Target, within_s: float
+    ) -> None:
         self._client = client
+        self._verifying = Semaphore(len(os.sched_getaffinity(0)))
+        self._until_s = time.monotonic() + within_s
         self._at_once = 1 + client.farm().workers // _WORKERS_FOR_EACH_BUILD
         self._builds = {bug: client.store_build(each, "replays") for bug, each in builds.items()}
         self._correct = client.store_build(correct, "replays")
+
+    @property
+    def has_time(self) -> bool:
+        return time.monotonic() < self._until_s
 
     def bug_of(self, job: Job, likely: str, rounds: int) -> str:
         """The first bug with which the job's result, or else its trace, fails. In each round the
@@ -71,7 +88,7 @@ class Judge:
 
     def audit(self, job: Job, bug: str) -> str:
         """What is wrong with the job's result, which shows this planted bug."""
-        with tempfile.NamedTemporaryFile(suffix=".trace") as file:
+        with self._verifying, tempfile.NamedTemporaryFile(suffix=".trace") as file:
             Path(file.name).write_bytes(self._client.fetch(job.result or ""))
             winnow = str(Path(sys.executable).with_name("winnow"))
             if subprocess.run([winnow, "verify", file.name], capture_output=True).returncode:
@@ -79,15 +96,21 @@ class Judge:
         undiagnosed = replace(job, diagnosis=None, first_guess=None)
         if any(self._fails(undiagnosed, self._correct) for _ in range(2)):
             return "it fails on the correct build"
+        if not self.has_time:
+            return "it verifies, and then time ran out"
         recorded = self.bug_of(replace(job, result=None, diagnosis=None), bug, rounds=1)
         if UNKNOWN in (bug, recorded):
-            return "no label for it or its recording"
+            return "no label for it or its recording" + ", in time" * (not self.has_time)
         return "" if recorded == bug else f"of another bug{', and in doubt' * bool(job.doubt)}"
 
     def _fails(self, job: Job, build: StoredBuild) -> bool:
+        if not self.has_time:
+            return False
         request = ReplayRequest(job.result or job.trace or "", 1, build, real_time=bool(job.result))
         replay, own = self._client.start_replays(request).job, job.diagnosis or job.first_guess
         while self._client.status(replay).is_open:
+            if not self.has_time:
+                self._client.cancel(replay)
             time.sleep(0.5)
         hits = [it.diagnosis for it in self._client.attempts(replay) if it.outcome == "reproduced"]
         return any(not (own and seen and difference(own, seen)) for seen in hits)

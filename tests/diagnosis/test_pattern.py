@@ -174,3 +174,15 @@ def test_a_results_pattern_does_not_depend_on_the_round_in_which_it_failed() -> 
 
     assert pattern_after(10_000_007, 10_000_008, 10_000_009) == pattern_after()
     assert pattern_after(4, 5, 6) != pattern_after()
+
+
+def test_a_frame_that_may_be_lost_for_two_reasons_is_one_bug_only_after_the_same_inputs() -> None:
+    def entries(found: Diagnosis) -> int:
+        return len({pattern_of_result(found, road) for road in ("one road", "another")})
+
+    stale = Diagnosis("blackhole", "dead", "link 1-3", "link-down")
+    race = replace(stale, circumstances=("same-thing-changing",))
+    both = replace(stale, circumstances=("same-thing-changing", "takeover"))
+    assert entries(race) == entries(replace(stale, circumstances=("takeover",))) == 1
+    assert entries(both) == entries(replace(race, harm="no-entry")) == 2
+    assert entries(replace(both, invariant="loop", harm="loop")) == 1

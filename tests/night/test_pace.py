@@ -24,8 +24,8 @@ def test_only_a_possible_new_bug_lowers_the_share_of_the_fuzzing() -> None:
     assert fuzzing_share(True, 0, 0, NIGHT_S) < usual == fuzzing_share(True, 0.5, 0, NIGHT_S)
 
 
-def test_no_new_bug_lowers_the_share_of_the_fuzzing_in_the_first_minutes() -> None:
-    assert fuzzing_share(True, 0, 0, spent_s=300) == fuzzing_share(False, 0, 0, spent_s=300)
+def test_a_farm_of_five_leaves_four_workers_to_its_first_searches_from_the_start() -> None:
+    assert 5 * fuzzing_share(True, 0, 10 / 420, 5 * 10, 10) <= 1
 
 
 def test_a_short_night_gives_its_first_searches_what_they_need_on_a_farm_of_any_size() -> None:

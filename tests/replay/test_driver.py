@@ -123,6 +123,7 @@ def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_
             "missed",
             "one-master",
         )
+    assert short.finding and short.finding.harm == "no-master" and not short.diagnosis
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,6 @@ than a spare entry. So each rule here asks for evidence beyond the harm, and one
 never taken for another without it.
 """
 
-from winnow.diagnosis.pattern import is_harm_a_fingerprint
 from winnow.diagnosis.record import Circumstance, Diagnosis, difference
 
 _OTHER_CHANGES = ("same-thing-changing", "other-thing-changing")
@@ -20,19 +19,10 @@ def are_kin(one: Diagnosis, other: Diagnosis, *, has_same_inputs: bool) -> bool:
     """
     if not _are_comparable(one, other):
         return False
-    if len(set(one.said or ())) > 1:
-        return ("takeover" in one.races) == ("takeover" in other.races)
+    if len(set(one.said or ())) > 1 and "takeover" not in one.races | other.races:
+        return True
     is_contradicted = difference(one, other) or difference(other, one)
     return has_same_inputs and _faults_in(one) == _faults_in(other) and not is_contradicted
-
-
-def is_only_revealed_later(part: Diagnosis, whole: Diagnosis) -> bool:
-    """Asked of a result of which a part fails too: whether the rest only puts off the sight of it.
-
-    A loop may be written while a port is down, and show once that is back. For a stale route that
-    a part fails proves nothing: five flaps of a link hold the three of another bug.
-    """
-    return _are_comparable(part, whole) and is_harm_a_fingerprint(part)
 
 
 def _are_comparable(one: Diagnosis, other: Diagnosis) -> bool:

@@ -27,6 +27,8 @@ from winnow.trace.targets.target import AT_ONCE
 # stands for those after it, since whether they happen too is a matter of timing.
 _OF_REPLICAS: tuple[Circumstance, ...] = ("replica-restart", "takeover", "replicas-apart")
 _OF_SWITCHES: tuple[Circumstance, ...] = ("report-lost", "write-lost", "reconnection")
+# Any bug that leaves the controller with a wrong picture of the network can lose a frame so.
+_COMMON_HARMS = ("dead", "misrouted", "no-entry", "not-passed-on")
 
 
 @lru_cache(maxsize=1024)
@@ -41,17 +43,13 @@ def pattern_of(found: Diagnosis) -> str:
         return digest(found.invariant, found.harm)
     if found.disputed:  # whichever harm the mix of their writes does
         return digest("disputed", found.disputed)
-    if "role-lost" in (*found.circumstances, *found.earlier) and found.subject:
+    if _has_lost_a_role(found):
         return digest("role-lost")  # a switch that nobody claims gets every later change wrong
-    # A switch's failure or reboot breaks its connections, which is then no fault of its own.
-    implied = {"reconnection"} if found.news.startswith("switch") else set()
-    faults = _faults_among(set(found.circumstances) - implied)
+    faults = _faults_beside(found)
     what = found.invariant, "stale" if _is_stale(found) else found.harm, found.news_family
     if found.course.startswith("request"):  # a replica did ask to be master, and in vain
         return digest(what, found.course, faults)
-    # A timer may fire so soon after the last change that it looks like the answer to it. After a
-    # long history, the states that the controller logged are then the better evidence.
-    if found.course == "undone" or (found.has_long_history and len(set(found.said or ())) > 1):
+    if _is_by_a_timer(found):
         return digest(what, "timer", found.said, [each for each in faults if each in _OF_REPLICAS])
     if not _is_stale(found):  # an unusual harm is a fingerprint in itself
         return digest(what, faults, found.processes)
@@ -63,16 +61,28 @@ def pattern_of(found: Diagnosis) -> str:
 
 
 def pattern_of_result(found: Diagnosis, road: str) -> str:
-    """Returns the hash by which a result is listed. `road` is its inputs in words (`road.py`).
+    """Returns the hash by which a result is listed. `road` is its inputs in words (`road.py`)."""
+    return digest(pattern_of(found), road) if is_listed_by_its_road(found) else pattern_of(found)
 
-    A crash with no stack does not say where it happened, and many may end in one error, such as
-    "status 1". So two of those are one bug only if the same inputs lead to both.
+
+def is_listed_by_its_road(found: Diagnosis) -> bool:
+    """Whether several bugs may well have this pattern, so that two results with it count as one bug
+    only if the same inputs lead to both.
+
+    A crash with no stack does not say where it happened, and many end in "status 1". And a frame
+    that is lost after several changes and a fault may be lost for either reason. A missing entry
+    counts like that fault: the bug may be in what removed it, or in the changes before that.
     """
-    return digest(pattern_of(found), road) if is_a_nameless_crash(found) else pattern_of(found)
+    if found.invariant == "crash":
+        return not found.stack
+    has_one_reason = found.disputed or _has_lost_a_role(found) or _is_by_a_timer(found)
+    has_changed_again = found.has_long_history or "same-thing-changing" in found.circumstances
+    has_two = has_changed_again and bool(_faults_beside(found) or not _is_stale(found))
+    return is_a_common_harm(found) and has_two and not has_one_reason
 
 
-def is_a_nameless_crash(found: Diagnosis) -> bool:
-    return found.invariant == "crash" and not found.stack
+def is_a_common_harm(found: Diagnosis) -> bool:
+    return found.harm in _COMMON_HARMS
 
 
 def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
@@ -102,7 +112,24 @@ def differ_only_in_faults(one: Diagnosis, other: Diagnosis) -> bool:
 
 def is_harm_a_fingerprint(found: Diagnosis) -> bool:
     """Whether the controller wrote something that no mere oversight explains, such as a loop."""
-    return found.course in ("answered-wrongly", "undone") and not _is_stale(found)
+    return found.course in ("answered-wrongly", "undone") and not is_a_common_harm(found)
+
+
+def _has_lost_a_role(found: Diagnosis) -> bool:
+    return "role-lost" in (*found.circumstances, *found.earlier) and bool(found.subject)
+
+
+def _is_by_a_timer(found: Diagnosis) -> bool:
+    """A timer may fire so soon after the last change that it looks like the answer to it. After a
+    long history, the states that the controller logged are then the better evidence.
+    """
+    return found.course == "undone" or (found.has_long_history and len(set(found.said or ())) > 1)
+
+
+def _faults_beside(found: Diagnosis) -> list[Circumstance]:
+    """A switch's failure or reboot breaks its connections, which is then no fault of its own."""
+    implied = {"reconnection"} if found.news.startswith("switch") else set()
+    return _faults_among(set(found.circumstances) - implied)
 
 
 def _is_stale(found: Diagnosis) -> bool:

@@ -18,9 +18,6 @@ _FIRST_SEARCHES_WORKER_S, _SHARE_BESIDE_THE_FIRST_SEARCHES = 5400.0, 0.3
 _FIRST_MINUTES_S = 600.0
 # The part of all the night's worker time that searches may have used, at its start and at its end.
 _FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.07, 0.15
-# Most bugs turn up in this much of the workers' time, so searches do not yet cut into it. On 25
-# workers that is the first 24 s.
-_OPENING_WORKER_S = 600.0
 
 
 def fuzzing_seconds(night_s: float) -> float:
@@ -63,9 +60,12 @@ def fuzzing_share(
     over, and `spent_s` is all workers' time so far.
     """
     allowance = _FIRST_ALLOWANCE + (_LAST_ALLOWANCE - _FIRST_ALLOWANCE) * elapsed
-    if not has_new_failures or spent_s <= _OPENING_WORKER_S:
+    if not has_new_failures:
         return _USUAL_FUZZING_SHARE
     if searched * spent_s < _FIRST_SEARCHES_WORKER_S * elapsed:
-        return _SHARE_BESIDE_THE_FIRST_SEARCHES
+        # The scheduler rounds a share up, which would give fuzzing two workers of four.
+        workers = max(round(spent_s / max(elapsed_s, 1)), 1)
+        whole = math.floor(_SHARE_BESIDE_THE_FIRST_SEARCHES * workers)
+        return whole / workers or _SHARE_BESIDE_THE_FIRST_SEARCHES
     is_allowed = searched < allowance or elapsed_s < _FIRST_MINUTES_S
     return _LEAST_FUZZING_SHARE if is_allowed else _USUAL_FUZZING_SHARE

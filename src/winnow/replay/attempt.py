@@ -216,6 +216,8 @@ class Attempt(Struct, frozen=True):
     undoing: int = 0  # how many inputs it takes to undo a round
     has_recorded_mishap: bool = False  # of a hit. That says more than its diagnosis does
     on_the_way: tuple[Violation, ...] = ()  # of a hit of a result's neighbour: others before it
+    finding: Diagnosis | None = None  # of a small candidate that has missed, for its own violation
+    road: str = ""  # its inputs in words, if either diagnosis needs those to name a bug
     # Stored replays may have these two in place of `cause`. They are unset once decoded.
     _old_blame: bool | UnsetType = msgspec.field(default=UNSET, name="is_controllers_doing")
     _old_flood: bool | UnsetType = msgspec.field(default=UNSET, name="has_flooded")

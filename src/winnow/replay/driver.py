@@ -13,6 +13,9 @@ from msgspec.structs import replace
 
 from winnow.builds.store import PROVIDED_VARIABLE
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.pattern import is_listed_by_its_road
+from winnow.diagnosis.record import Diagnosis
+from winnow.diagnosis.road import road_of
 from winnow.replay.attempt import (
     ATTEMPT,
     MAX_INPUTS_WITH_HISTORY,
@@ -58,6 +61,15 @@ _ONLY_IN_SKIPPED_TIME = "a violation came while time was skipped, and then not (
 def enough_marker(log: Path) -> Path:
     """Once this file exists, the search's replay that writes `log` begins no further round."""
     return log.with_name(f"{log.name}.enough")
+
+
+def _with_what_it_shows(attempt: Attempt, sought: Diagnosis | None, played: Trace) -> Attempt:
+    """Adds what a farm needs to tell which known bug a short replay has shown, whichever it is."""
+    if attempt.outcome == "inconclusive" or not attempt.violation:
+        return attempt
+    found = sought or diagnose(played)
+    road = road_of(played) if found and is_listed_by_its_road(found) else ""
+    return replace(attempt, finding=found if attempt.outcome == "missed" else None, road=road)
 
 
 def _excesses_in(records: Iterable[Record], target: Target) -> set[str]:
@@ -367,6 +379,8 @@ class Replayer:
             other_bug, has_the_mishap = self._bug.likeness_of(played, diagnosis, asked.is_forced)
             facts = dataclasses.replace(facts, other_bug=other_bug)
         attempt = judge_replay(replace(unmade, tally=player.tally()), facts)
+        if asked and not facts.is_long and not facts.has_new_race:
+            attempt = _with_what_it_shows(attempt, diagnosis, played)
         if attempt.outcome != "reproduced":
             return attempt
         attempt = replace(attempt, diagnosis=diagnosis, has_recorded_mishap=has_the_mishap)

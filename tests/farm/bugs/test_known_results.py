@@ -8,22 +8,26 @@ from msgspec.structs import replace
 
 from tests.farm.bugs.failures import failure
 from tests.farm.bugs.test_sorting import members, sorted_from
-from winnow.diagnosis.pattern import pattern_of
+from winnow.diagnosis.pattern import pattern_of, pattern_of_result
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.bugs.known_results import KnownResults
+from winnow.farm.bugs.matching import FailingParts
 from winnow.farm.model.jobs import Job
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.targets.build import Build
 
 STALE = Diagnosis("blackhole", "dead", "link 1-2", "link-down", course="never-mended")
 RACE = replace(STALE, circumstances=("same-thing-changing",), said=("link down", "link up"))
 HELPED = replace(RACE, circumstances=("same-thing-changing", "replicas-apart"))
-LOOP = Diagnosis("loop", "loop", "host h1", "host-move", course="answered-wrongly")
-LATE_LOOP = replace(LOOP, news="port-up", course="never-mended")
 TONIGHT, TOMORROW = Build("v1", "1" * 16), Build("v2", "2" * 16)
 
 
+def own(found: Diagnosis, inputs: int) -> str:
+    return pattern_of_result(found, f"{inputs} inputs")
+
+
 def result(job: str, found: Diagnosis, inputs: int = 3, **fields: Any) -> Job:
-    usual: dict[str, Any] = {"pattern": pattern_of(found), "needed_kinds": ("link-down",) * inputs}
+    usual: dict[str, Any] = {"pattern": own(found, inputs), "needed_kinds": ("link-down",) * inputs}
     usual |= {"build": TONIGHT, "first_guess": found}
     return failure(job, f"{inputs} inputs", diagnosis=found, **usual | fields)
 
@@ -35,9 +39,9 @@ def knowing(*results: Job) -> KnownResults:
     return known
 
 
-def entry_for(known: KnownResults, new: Job, *parts: Diagnosis) -> str | None:
+def entry_for(known: KnownResults, new: Job) -> str | None:
     assert new.diagnosis and new.shape
-    return known.entry_for(new, new.diagnosis, new.shape, [*map(pattern_of, parts)])
+    return known.entry_for(new, new.diagnosis, new.shape)
 
 
 @pytest.mark.parametrize(
@@ -69,12 +73,15 @@ def test_a_result_joins_another_pattern_only_on_evidence_beyond_its_harm(
     assert joined == (pattern_of(one) if are_one else None)
 
 
-def test_a_result_joins_a_loop_that_a_part_of_it_makes_but_no_stale_route() -> None:
-    late = result("b", LATE_LOOP, 5)
-    assert entry_for(knowing(result("a", LOOP)), late) is None
-    assert entry_for(knowing(result("a", LOOP)), late, LOOP) == pattern_of(LOOP)
-    flaps = result("b", replace(STALE, repeats=5), 5)
-    assert entry_for(knowing(result("a", STALE)), flaps, STALE) is None
+def test_the_same_logged_steps_join_no_two_results_in_a_takeover() -> None:
+    both = replace(RACE, circumstances=("same-thing-changing", "takeover"))
+    assert entry_for(knowing(result("a", both, 4)), result("b", both, 5)) is None
+
+
+def test_a_road_that_an_earlier_release_listed_by_its_pattern_alone_keeps_its_entry() -> None:
+    known = knowing(result("a", HELPED, 5, pattern=pattern_of(HELPED)))
+    assert entry_for(known, result("b", HELPED, 5, build=TOMORROW)) == pattern_of(HELPED)
+    assert entry_for(known, result("c", HELPED, 6, build=TOMORROW)) is None
 
 
 def test_a_result_joins_nothing_that_is_muted_or_of_another_build_or_one_of_two_entries() -> None:
@@ -87,18 +94,18 @@ def test_a_result_joins_nothing_that_is_muted_or_of_another_build_or_one_of_two_
 
 
 def test_a_plain_result_that_has_joined_an_entry_finds_it_again_in_the_next_build() -> None:
-    known = knowing(result("a", HELPED, 5), result("b", RACE, pattern=pattern_of(HELPED)))
-    assert entry_for(known, result("c", RACE, build=TOMORROW)) == pattern_of(HELPED)
+    known = knowing(result("a", HELPED, 5), result("b", RACE, pattern=own(HELPED, 5)))
+    assert entry_for(known, result("c", RACE, build=TOMORROW)) == own(HELPED, 5)
     known = knowing(result("a", RACE), result("b", HELPED, 5, pattern=pattern_of(RACE)))
     assert entry_for(known, result("c", HELPED, 5, build=TOMORROW)) is None
 
 
 def test_a_join_takes_along_no_result_of_that_pattern_for_which_other_steps_were_logged() -> None:
-    known = knowing(result("a", HELPED, 5), result("b", RACE, pattern=pattern_of(HELPED)))
+    known = knowing(result("a", HELPED, 5), result("b", RACE, pattern=own(HELPED, 5)))
     other = result("c", replace(RACE, said=()), 9)
     assert other.pattern == pattern_of(RACE) and entry_for(known, other) is None
     known.take_job(other)
-    assert entry_for(known, result("d", RACE)) == pattern_of(HELPED)
+    assert entry_for(known, result("d", RACE)) == own(HELPED, 5)
 
 
 def test_where_one_walk_has_led_says_nothing_of_the_next_result_with_that_pattern() -> None:
@@ -106,9 +113,14 @@ def test_where_one_walk_has_led_says_nothing_of_the_next_result_with_that_patter
     assert entry_for(known, result("b", HELPED, 5, build=TOMORROW)) is None
 
 
-def test_a_crash_with_no_stack_is_matched_with_nothing() -> None:
-    crash = result("a", Diagnosis("crash", "status 1"))
-    assert not knowing(crash).by_trigger(crash)
+@pytest.mark.parametrize(("road", "is_matched"), [("2 inputs", True), ("2 others", False)])
+def test_a_crash_with_no_stack_is_matched_only_by_its_own_road(road: str, is_matched: bool) -> None:
+    found, part, parts = Diagnosis("crash", "status 1"), Subsequence((3, 5)), FailingParts()
+    crash = result("a", found, 2)
+    for number, witness in enumerate("mn"):
+        parts.record(number, part, Attempt("reproduced", "", diagnosis=found, road=road), witness)
+    matches = parts.matches(knowing(crash).by_trigger(crash), dict.fromkeys((3, 5), "link-down"))
+    assert any(each.is_confirmed for each in matches) == is_matched
 
 
 def test_matches_and_their_look_alikes_go_with_the_result_in_whatever_order_they_are_read() -> None:

@@ -269,3 +269,9 @@ def test_the_latest_records_alone_give_the_same_choices_as_all_of_them(seed: int
     whole, short = backlog_of(*records), backlog_of(*(it for it in records if latest[it.job] is it))
     assert whole.sample([], 0) == short.sample([], 0)
     assert whole.maybe_new([], 1, 2) == short.maybe_new([], 1, 2)
+
+
+def test_of_mistakes_that_were_never_searched_the_commonest_goes_first() -> None:
+    odd = _of_mistake("odd", found("a"))
+    common = (_of_mistake("common", found(job)) for job in "bc")
+    assert _in_front(odd, *common)[0] == "b"

@@ -22,6 +22,7 @@ from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import Failed, Outcome, Replay, Replayed
 from winnow.farm.model.jobs import Job
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.scenarios.lines import Line
 
 RACE = Diagnosis("loop", "dead", course="never-mended", is_course_certain=True)
 TIMER = replace(RACE, course="undone")
@@ -140,6 +141,35 @@ def test_an_entry_that_is_listed_already_keeps_getting_its_results(model: Model)
         model.racing = Racing()
         second = await _bug_of(world, await _submit(world, RESULT.inputs, HELPED))
         assert (second.bug, second.state) == (first.bug, "muted")
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("is_muted", [False, True])
+def test_a_result_is_listed_with_the_bug_that_a_part_of_it_shows_unless_that_is_muted(
+    monkeypatch: pytest.MonkeyPatch, is_muted: bool
+) -> None:
+    world, replay = World(seed=1), StandinPerformer._replay
+    lost = Diagnosis("blackhole", "dead", "link 1-2", "link-down")
+    lines = dict.fromkeys((2, 3, 6), Line("link-down", a=1, b=2))
+    guise = planted.Bug(24, (frozenset(lines),), orderings_of_each_input=1, objects=4, lines=lines)
+
+    async def answer(worker: StandinPerformer, job: str, work: Replay, permit: Any) -> Outcome:
+        made = await replay(worker, job, work, permit)
+        is_the_part = work.subsequence.inputs == (2, 3) and not work.keep_log
+        if isinstance(made, Replayed) and made.attempt.outcome == "missed" and is_the_part:
+            return Replayed(replace(made.attempt, finding=PLAIN))
+        return made
+
+    monkeypatch.setattr(StandinPerformer, "_replay", answer)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=6)
+        known = await _bug_of(world, await _submit(world, (2, 3), PLAIN))
+        if is_muted:
+            await world.ask(lambda it: it.triage.edit(known.bug, BugEdit(muted="later"), "k", "me"))
+        job = await submit_planted(world, Planted(guise, 3.0, suspects=(2, 3, 6), mistake=lost))
+        assert ((await _bug_of(world, job)).bug == known.bug) != is_muted
 
     world.run(story())
 

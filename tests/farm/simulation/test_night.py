@@ -183,7 +183,9 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         matches = [job for job in map(world.job, (*flood, again)) if job.is_a_match]
         ended = (job for job in map(world.job, flood) if job.state == "duplicate")
         duplicates = [job for job in ended if job not in matches]
-        assert len(duplicates) >= 57
+        # The flood costs less than three searches. Its samples end as matches, in a few replays.
+        costs = sorted(job.replays for job in map(world.job, flood))
+        assert len(duplicates) >= 49 and sum(costs) < 3 * costs[-1] < 120
         assert all(job.result is None and job.trace for job in duplicates)
         assert all(job.duplicate_of in flood for job in duplicates)
         assert all("never examined" in job.reason and not job.replays for job in duplicates)

@@ -1,11 +1,11 @@
 """Remembers the results that a controller has, for the sorting of later failures. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from winnow.diagnosis.kinship import are_kin, is_only_revealed_later
-from winnow.diagnosis.pattern import is_a_nameless_crash, pattern_of
+from winnow.diagnosis.kinship import are_kin
+from winnow.diagnosis.pattern import pattern_of, pattern_of_result
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.model.jobs import Job
 
@@ -32,6 +32,8 @@ class KnownResults:
         # The first result of each pattern, for each trigger.
         self._results: dict[_Violation, dict[Trigger, list[KnownResult]]] = defaultdict(dict)
         self._looks: dict[_Violation, set[tuple[str, Trigger]]] = defaultdict(set)  # signatures
+        # By project, whatever their builds: the latest result of each pattern and trigger.
+        self._latest: dict[str, dict[tuple[str, Trigger], KnownResult]] = defaultdict(dict)
         self._joined: dict[tuple[object, ...], str] = {}  # the listed patterns, by `_kind_of`
 
     def take_job(self, job: Job) -> None:
@@ -44,19 +46,21 @@ class KnownResults:
         self._violations.update(() if job.doubt else [violation])
         found = job.diagnosis
         # A spot check may not be in the list of bugs, and then no failure could follow it there.
-        if not found or is_a_nameless_crash(found) or job.doubt or job.is_spot_check:
+        if not found or job.doubt or job.is_spot_check:
             return
-        result = KnownResult(
-            job.job, found, job.shape or "", trigger, pattern_of(found), job.pattern
-        )
+        road = job.shape or ""
+        own = pattern_of_result(found, road)
+        result = KnownResult(job.job, found, road, trigger, own, job.pattern)
+        self._latest[job.project][own, trigger] = result
         alike = self._results[violation].setdefault(trigger, [])
         if all(each.own_pattern != result.own_pattern for each in alike):
             alike.append(result)
         # A bug's plainest trigger comes in every build, and must find the entry that it has joined.
         founders = [it for it in self._of_violation(job) if it.own_pattern == job.pattern]
-        has_joined = founders and result.own_pattern != job.pattern
-        if has_joined and all(len(trigger) <= len(each.trigger) for each in founders):
-            self._joined.setdefault(_kind_of(job, found), job.pattern)
+        is_plainest = founders and all(len(trigger) <= len(each.trigger) for each in founders)
+        # So must the road of a result that an earlier release has listed by its pattern alone.
+        if own != job.pattern and (is_plainest or job.pattern == pattern_of(found)):
+            self._joined.setdefault(_kind_of(job, found, road), job.pattern)
 
     def by_trigger(self, job: Job) -> dict[Trigger, list[KnownResult]]:
         """The results of this job's build and violation."""
@@ -76,27 +80,30 @@ class KnownResults:
         """Whether an earlier result of this job's controller is listed under `pattern`."""
         return (job.project, pattern) in self._patterns
 
-    def entry_for(
-        self, job: Job, found: Diagnosis, road: str, parts: Collection[str]
-    ) -> str | None:
+    def entry_for(self, job: Job, found: Diagnosis, road: str) -> str | None:
         """The pattern of the entry that this job's result should join, if it is not its own.
 
-        `parts` are the patterns with which parts of that result have failed. A result joins only
-        one of its own build, and none that is muted, since a wrong guess would then hide a bug.
+        A result joins only kin of its own build.
         """
-        if joined := self._joined.get(_kind_of(job, found)):
+        if joined := self._joined.get(_kind_of(job, found, road)):
             return joined
-        if self.is_listed(job, pattern_of(found)):
+        if self.is_listed(job, pattern_of_result(found, road)):
             return None
-        kin = [
-            each
-            for each in self._of_violation(job)
-            if are_kin(each.diagnosis, found, has_same_inputs=each.road == road)
-            or (each.own_pattern in parts and is_only_revealed_later(each.diagnosis, found))
-        ]
-        patterns = {each.listed_pattern for each in kin}
-        is_sure = len(patterns) == 1 and not any(self.is_muted(job.team, each.job) for each in kin)
+        alike = self._of_violation(job)
+        kin = (it for it in alike if are_kin(it.diagnosis, found, has_same_inputs=it.road == road))
+        return self.the_entry_of(job, kin)
+
+    def the_entry_of(self, job: Job, results: Iterable[KnownResult]) -> str | None:
+        """The one pattern under which all these are listed, unless that is muted. A wrong guess
+        would then hide a bug.
+        """
+        listed = {each.job: each.listed_pattern for each in results}
+        patterns = set(listed.values())
+        is_sure = len(patterns) == 1 and not any(self.is_muted(job.team, it) for it in listed)
         return patterns.pop() if is_sure else None
+
+    def of_project(self, job: Job) -> list[KnownResult]:
+        return [*self._latest[job.project].values()]
 
     def sharing_group(self, job: Job) -> str:
         """The group of jobs with which this one splits a share of the workers.
@@ -111,9 +118,9 @@ class KnownResults:
         return [each for alike in self.by_trigger(job).values() for each in alike]
 
 
-def _kind_of(job: Job, found: Diagnosis) -> tuple[object, ...]:
+def _kind_of(job: Job, found: Diagnosis, road: str) -> tuple[object, ...]:
     """A pattern leaves out what the controller logged, which may be all that a join rested on."""
-    return job.project, pattern_of(found), found.harm, found.said
+    return job.project, pattern_of_result(found, road), found.harm, found.said
 
 
 def _violation_of(job: Job) -> _Violation:

@@ -18,7 +18,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from winnow.diagnosis.pattern import pattern_of
+from winnow.diagnosis.pattern import pattern_of_result
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm.bugs.known_results import KnownResult
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
@@ -32,7 +32,8 @@ class Hit(NamedTuple):
     diagnosis: Diagnosis
     witness: str
     seconds: float
-    is_ruled_out: bool  # by a second search
+    is_ruled_out: bool  # it is another violation, or one that a second search has ruled out
+    pattern: str
 
 
 class ResultMatch(NamedTuple):
@@ -55,9 +56,11 @@ class FailingParts:
     def record(self, number: int, part: Subsequence, attempt: Attempt, witness: str) -> None:
         """Replays with the same `witness` do not confirm each other."""
         is_small = len(part.inputs) <= MAX_INPUTS_WITH_HISTORY and part.repeat == 1
-        if attempt.diagnosis and witness and is_small and not attempt.is_tainted:
+        seen = attempt.diagnosis or attempt.finding
+        if seen and witness and is_small and not attempt.is_tainted:
             is_ruled_out = attempt.outcome != "reproduced"
-            hit = Hit(number, attempt.diagnosis, witness, attempt.seconds, is_ruled_out)
+            pattern = pattern_of_result(seen, attempt.road)
+            hit = Hit(number, seen, witness, attempt.seconds, is_ruled_out, pattern)
             self._hits[part].append(hit)
         elif part in self._hits:
             self._in_vain[part] += 1
@@ -74,7 +77,7 @@ class FailingParts:
         for part, hits in self._hits.items():
             for result in known.get(tuple(sorted(kinds[each] for each in part.inputs)), ()):
                 counted = (each for each in hits if not each.is_ruled_out)
-                alike = [it for it in counted if pattern_of(it.diagnosis) == result.own_pattern]
+                alike = [it for it in counted if it.pattern == result.own_pattern]
                 match = ResultMatch(
                     result, part, [*{each.witness: each for each in alike}.values()]
                 )
@@ -82,10 +85,6 @@ class FailingParts:
                 if alike and (match.is_confirmed or in_vain < _MOST_MISSES):
                     yield match
 
-    def shown_within(self, result: Subsequence) -> set[str]:
-        """The patterns with which two witnesses have seen fewer of these inputs fail."""
-        witnesses: dict[str, set[str]] = defaultdict(set)
-        for part, hits in self._hits.items():
-            for each in hits if set(part.inputs) < set(result.inputs) else ():
-                witnesses[pattern_of(each.diagnosis)].add(each.witness)
-        return {pattern for pattern in witnesses if len(witnesses[pattern]) >= WITNESSES}
+    def hits_of(self, inputs: tuple[int, ...]) -> list[Hit]:
+        """The failures of just these inputs, at any pace."""
+        return [hit for part, hits in self._hits.items() if part.inputs == inputs for hit in hits]

@@ -2,12 +2,13 @@
 
 The search of a failure that the fuzzer found ends as soon as it matches a known result
 (bugs/matching.py). In a second search, the first one's mistake is ruled out
-(bugs/second_search.py). And before a result founds an entry, the job tries to walk it to a plainer
-pattern (bugs/walking.py), and looks for its kin (bugs/known_results.py).
+(bugs/second_search.py). And before a result is listed, the job looks for a known bug in its parts
+(bugs/dissecting.py), tries to walk it to a plainer pattern (bugs/walking.py), and looks for its kin
+(bugs/known_results.py).
 
-A walk's replays are logged like the search's, so that another coordinator can carry on with it.
-Their logs are not checked. Instead it takes two machines to witness a match, and each step that
-could join two entries.
+The replays of those two experiments, their *steps*, are logged like the search's, so that another
+coordinator can carry on with them. Their logs are not checked. Instead it takes two machines to
+witness a match, and each step that could join two entries.
 """
 
 from collections import Counter
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.pattern import pattern_of_result, usual_diagnosis
 from winnow.diagnosis.record import difference
+from winnow.farm.bugs.dissecting import Dissection
 from winnow.farm.bugs.known_results import KnownResults
 from winnow.farm.bugs.matching import FailingParts, ResultMatch
 from winnow.farm.bugs.second_search import as_it_counts_in
@@ -28,10 +30,10 @@ from winnow.farm.scheduling.census import Census
 from winnow.minimize.entries import Ended, Entry, Lost, Started
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Limits
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.words import counted
 
-_WALK = "walk"  # the `kind` of its replays in the job's log
+_WALK = "walk"  # the `kind` of a step in the job's log
 # A step may take this long, and so many times as long as a replay of the result besides.
 _STEP_LIMIT_S, _STEP_LIMIT_IN_REPLAYS = 60.0, 5
 
@@ -43,14 +45,14 @@ class SortingRun(MinimizeRun):
         self._parts = FailingParts()
         self._played: dict[int, Subsequence] = {}  # the search's running replays, by number
         self._match: ResultMatch | None = None  # the search waits while that is not confirmed
-        self._walk: ResultWalk | None = None
+        self._experiments: tuple[Dissection, ResultWalk] | None = None
         self._step_limit_s = _STEP_LIMIT_S
         self._steps: dict[int, Subsequence] = {}  # those that are running, by their numbers
         self._steps_begun = self._steps_ended = 0
 
     @property
     def is_over(self) -> bool:
-        return self._is_matched or (super().is_over and not self._is_walking)
+        return self._is_matched or (super().is_over and not self._is_experimenting)
 
     @property
     def has_news(self) -> bool:
@@ -100,36 +102,46 @@ class SortingRun(MinimizeRun):
         return [*super().orphans, *self._steps]
 
     @property
-    def _is_walking(self) -> bool:
-        walk = self._walk_if_due()
-        return walk is not None and self.failure is None and bool(self._steps or walk.wanted())
+    def _is_experimenting(self) -> bool:
+        return self.failure is None and bool(self._steps or self._wanted_steps())
 
-    def _walk_if_due(self) -> ResultWalk | None:
-        """The walk from the final result, once that has been published."""
+    def _experiments_if_due(self) -> tuple[Dissection, ResultWalk] | None:
+        """Those on the final result, once that has been published."""
         search = self._search
         if not (search and search.ledger.finished and self._published) or self._to_publish:
             return None
         best = self._published[0]
-        if self._walk is None:
+        if self._experiments is None:
             by_diagnosis = {each.attempt.diagnosis: each.attempt for each in best.attempts}
             hit = by_diagnosis[usual_diagnosis(each.attempt.diagnosis for each in best.attempts)]
-            self._walk = ResultWalk(best.subsequence, hit)
+            inputs = {each.number: each for each in search.outline.inputs}
+            known = self._known.of_project(self.job)
+            dissection = Dissection(best.subsequence, hit, inputs, known, self._parts)
+            for part in dissection.parts:
+                if (standing := search.ledger.standings.get(part)) and standing.verdict:
+                    dissection.give_up(part)  # no replay may follow a verdict
+            walk = ResultWalk(best.subsequence, hit)
             # A result whose pattern has an entry stays under what users have decided about that.
             is_listed = self._known.is_listed(self.job, best.pattern)
-            if not self._steps_begun and self._walk.wanted() and is_listed:
-                self._walk.give_up()
+            if not self._steps_begun and walk.wanted() and is_listed:
+                walk.give_up()
+            self._experiments = dissection, walk
             self._step_limit_s += _STEP_LIMIT_IN_REPLAYS * hit.seconds * best.subsequence.repeat
-        return self._walk
+        return self._experiments
+
+    def _wanted_steps(self) -> list[tuple[Subsequence, frozenset[str]]]:
+        """The replays that the experiments lack, each with the machines that may not make it."""
+        for experiment in self._experiments_if_due() or ():
+            if wanted := experiment.wanted():
+                due = wanted - Counter(self._steps.values())
+                return [(step, experiment.heard_on(step)) for step in due.elements()]
+        return []
 
     def _due_steps(self) -> list[tuple[Subsequence, frozenset[str]]]:
-        """The replays that the walk wants to begin, each with the machines that may not make it."""
-        if (walk := self._walk_if_due()) is None or not self._may_try("trace"):
-            return []
-        due = walk.wanted() - Counter(self._steps.values())
-        return [(step, walk.heard_on(step)) for step in due.elements()]
+        return self._wanted_steps() if self._may_try("trace") else []
 
     def _wants(self) -> tuple[int, int]:
-        return (len(self._due_steps()), 0) if self._is_walking else super()._wants()
+        return (len(self._due_steps()), 0) if self._is_experimenting else super()._wants()
 
     def _bars_of_other_tasks(self) -> list[frozenset[str]]:
         if self._match:
@@ -137,7 +149,7 @@ class SortingRun(MinimizeRun):
         return [barred for _, barred in self._due_steps()] or super()._bars_of_other_tasks()
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
-        if self._search is None or not self._is_walking:
+        if self._search is None or not self._is_experimenting:
             return super()._next_work(speculative, place)
         for step, barred in self._due_steps():
             if not place.is_among(barred):
@@ -160,13 +172,20 @@ class SortingRun(MinimizeRun):
             case Lost(number) if number in self._steps:
                 del self._steps[number]
             case Ended(number, attempt) if number in self._steps:
-                step = self._steps.pop(number)
-                self._steps_ended += 1
-                if walk := self._walk_if_due():
-                    walk.record(step, attempt, self._witness_of(number))
+                self._note_step(number, attempt)
             case _:
                 super()._tell_the_search(entry)
                 self._note_part(entry)
+
+    def _note_step(self, number: int, attempt: Attempt) -> None:
+        step, witness = self._steps.pop(number), self._witness_of(number)
+        self._steps_ended += 1
+        if experiments := self._experiments_if_due():
+            dissection, walk = experiments
+            if step in dissection.parts:
+                dissection.record(number, step, attempt, witness)
+            else:
+                walk.record(step, attempt, witness)
 
     def _note_part(self, entry: Entry) -> None:
         match entry:
@@ -185,24 +204,26 @@ class SortingRun(MinimizeRun):
         return f"#{number}" if self._census.trusts_one_machine else maker.voice
 
     def progress(self) -> JobProgress:
-        """A walk that cannot be made fails no job. The result then keeps its own pattern."""
+        """A step that cannot be made fails no job. The result then keeps its own pattern."""
         return self._progress() if self.failure and self._steps_begun else super().progress()
 
     def _progress(self) -> JobProgress:
-        progress, walk = super()._progress(), self._walk_if_due()
+        progress = super()._progress()
         if self._match and self._is_matched:
             return _as_a_duplicate(progress, self._match, self._trace)
         found, road = progress.diagnosis, progress.shape
         if found is None or road is None or self._published is None:
             return progress
-        pattern = walk and walk.pattern
+        pattern = None
+        if experiments := self._experiments_if_due():
+            dissection, walk = experiments
+            pattern = self._known.the_entry_of(self.job, dissection.shown()) or walk.pattern
         if not pattern and progress.state == "done":
-            parts = self._parts.shown_within(self._published[0].subsequence)
-            pattern = self._known.entry_for(self.job, found, road, parts)
+            pattern = self._known.entry_for(self.job, found, road)
         pattern = pattern or pattern_of_result(found, road)
         replays = (progress.replays or 0) + self._steps_ended
         progress = replace(progress, pattern=pattern, replays=replays)
-        return replace(progress, state="running") if self._is_walking else progress
+        return replace(progress, state="running") if self._is_experimenting else progress
 
 
 def _as_a_duplicate(progress: JobProgress, match: ResultMatch, trace: str) -> JobProgress:

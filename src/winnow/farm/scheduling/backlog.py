@@ -31,7 +31,6 @@ from itertools import islice
 from statistics import fmean
 from typing import NamedTuple, TypeVar
 
-from winnow.diagnosis.pattern import is_a_nameless_crash
 from winnow.farm.bugs.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job
 from winnow.farm.model.teams import within
@@ -329,10 +328,15 @@ class Backlog:
         return admitted
 
     def _attention_paid_to(self, job: Job) -> tuple[bool, bool, int, int, float, str]:
-        """A violation with no result is an unlisted bug, even if one search of it has failed."""
-        of_group, key = len(self._searched[job.group]), look_alikes_of(job)
+        """A violation with no result is an unlisted bug, even if one search of it has failed.
+
+        Of equals the commonest mistake goes first. It sorts the most failures, and an odd one is
+        often a known bug in a guise that is hard to replay.
+        """
+        key = look_alikes_of(job)
         has_a_result = (key.build, job.group) in self._with_a_result
-        return bool(of_group), has_a_result, len(self._piles[key].searched), of_group, *_age(job)
+        was_searched = bool(self._searched[job.group])
+        return was_searched, has_a_result, *self._piles[key].attention, *_age(job)
 
     def may_show_a_new_bug(self, job: Job) -> bool:
         """Whether this search holds a place in front. It loses that once a result explains it."""
@@ -482,7 +486,7 @@ class Backlog:
 
     def is_worth_a_match(self, like: Job) -> bool:
         """Whether results of two patterns explain such failures, and one more may get a job."""
-        if like.first_guess is None or is_a_nameless_crash(like.first_guess):
+        if like.first_guess is None:
             return False
         key = look_alikes_of(like)
         patterns = {*map(self._pattern_of.get, self._explanations.of(key, like.traits))}
