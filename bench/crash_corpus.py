@@ -59,6 +59,9 @@ CASES = {
     "a chance line before the last inputs": _only_recorded(
         True, f"slow\n{LAST_INPUTS}no route", "no route"
     ),
+    "other lines before the last inputs, and only a farewell": Case(
+        True, f"slow\n{LAST_INPUTS}bye", f"idle\n{LAST_INPUTS}bye"
+    ),
     "an earlier input's line": Case(
         True, f"moved\n{LAST_INPUTS}no route", "no route", survived="moved"
     ),

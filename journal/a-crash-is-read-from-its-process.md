@@ -55,6 +55,18 @@ We then tried to excuse a line only if few of the eight crashes of the whole tra
 
 Each pair adds up to 200, since the two differ only in their words. A limit of 1 or 2 would suit the corpus, whose twin comes every other time and whose remark once in eight, but it only moves the error. So none was kept.
 
+Four more rules were tried on the corpus, which now has 36 cases:
+
+| | False hits | False misses |
+|---|---|---|
+| **As it is** | 5 | 0 |
+| A hit must also be one by `by_experiment_alone` | 1 | 6 |
+| A line that is marked INFO counts like any other | 4 | 2 |
+| So does a line from before the last inputs | 4 | 1 |
+| Two crashes differ if each has a line that the other lacks and no run has survived | 4 | 2 |
+
+The third seemed to be free, with no false miss in 35 cases. But the corpus lacked its twin: a controller that says only "bye", after whatever earlier inputs had it say. That is the 36th. So each rule only moves the error, and none was kept. The stack at the exit would tell a compiled program's exits apart, but not an interpreter's, and was not built.
+
 ## A supervised exit
 
 A controller that exited with a status, and was restarted by its wrapper, passed. Helpers fail all the time, so something must say which child is the controller.
@@ -95,7 +107,7 @@ An audit hook in the preloaded library hears of each uncaught exception, and lea
 
 A log that is only for errors and one that has moved look alike. So if a log has had no line, the other text files that the run has written in its folder are searched too. A forbidden line there costs the verdict. All that an image writes lies in that folder, so its shipped log now counts. 
 The timekeeper stops at each `open` and `connect` anyway, so it now lists what each process of the target writes or calls. Outside files among those are searched too. A process that has called syslog or journald, and has never opened its silent log, has no verdict.
-To give the run a `/dev/log` of its own would let Winnow read those lines, but an ordinary user cannot make that name where the machine lacks it. A run that is not traced, and a datagram that is sent with no `connect`, are still unseen.
+To give the run a `/dev/log` of its own would let Winnow read those lines, but an ordinary user cannot make that name where the machine lacks it. A call to one of eleven usual ports of log servers now counts as one to syslog does. To count any port would cost the verdict of a correct controller that has looked a name up. A run that is not traced, another port, and a datagram that is sent with no `connect` are still unseen.
 
 ## What an independent attempt found
 
@@ -132,7 +144,8 @@ The preloaded library does that as Python begins to run its program, and only if
 | Excuse a stack, at any time, once the first start has shown it | A helper that crashes at each call would never count |
 | **Excuse it only before the process has come up, if the first start had it too, and if no younger process then runs the same command** | The last condition catches a supervisor's child whose first try fails by chance |
 
-A test that comes later still counts, since nothing tells it from a helper's crash. So does one in a fork if forked workers follow, since they have its command. A process with no `ready` and no switches has come up at once.
+A real test dies because the machine lacks an instruction or forbids a call. That is SIGSYS, or SIGILL anywhere but at `ud2` or `ud1`, which are the compilers' traps. Such a death in a child is now never blamed. In the first start it is excused though forked workers follow. Later it leaves no verdict, since a helper that was built for another processor dies alike.
+A later test that ends with another fault still counts, since nothing tells it from a helper's crash. So does one in a fork if forked workers follow, since they have its command. A process with no `ready` and no switches has come up at once.
 
 ## Random words
 

@@ -17,7 +17,7 @@ A callee that puts all of its answer into one record leaves no place to stop at.
 `ssl` cannot set the ciphers of TLS 1.3, and can set only one curve. So Winnow offers the caller's first curve if that lacks X25519, and a run has no verdict if the callee chooses a cipher or a group that the caller did not offer.
 Nor can `ssl` set the signature algorithms, so two ends that shared none passed. To read the callee's choice, and give no verdict if the caller had not offered it, would also take the verdict from a correct caller with a short list. So Winnow calls OpenSSL through ctypes, and offers the caller's own list. If that cannot be done, a caller that lacks the usual algorithms has no verdict.
 For a client's certificate Winnow signed with whatever the key allows, so a caller that shared no algorithm with the callee passed. To compare the caller's signature with the callee's list afterwards would take the verdict from a correct caller whose second choice fits. To read one record further would not do for a callee that sends a single one.
-OpenSSL can stop a handshake where it is asked for a certificate. So Winnow reads the callee's answer up to there, and asks the caller for just the callee's algorithms. That is also the place to stop at which a single record lacked. With TLS 1.2 and 1.3, a pair with nothing in common is now refused, and one that shares the second choice passes.
+OpenSSL can stop a handshake where it is asked for a certificate. So Winnow reads the callee's answer up to there, and asks the caller for just the callee's algorithms. That is also the place to stop at which a single record lacked. A pair with nothing in common is now refused, and one that shares the second choice passes. The test's pair had passed only with TLS 1.2, since 1.3 ties the hash to the key's curve.
 A request after the handshake comes too late for that. A Python that has OpenSSL built in hides the call, and keeps the earlier way.
 
 ## Shared networks

@@ -37,7 +37,7 @@ a true crash of the old build beside a new socket in `{here}` now has no verdict
 
 ## A folder for each machine
 
-Replicas share `{here}`, the build and /tmp, which real machines would not. Only the first two options were built.
+Replicas share `{here}`, the build and /tmp, which real machines would not. Only the first two options and the last were built.
 
 | Option | Why |
 |---|---|
@@ -46,7 +46,9 @@ Replicas share `{here}`, the build and /tmp, which real machines would not. Only
 | A build for each machine | For Osprey's 5,666 files a copy took 0.25 s and an overlay 1.2 ms (medians of 5). But only a traced run may have an overlay, so three replicas would start 0.5 s later in real time. And a path that `install` has written needs a mount namespace for each machine |
 | An overlay on /tmp for each machine | A rename from there into `{state_dir}` would begin to fail, and files that a user has put in /tmp for the replicas to share would be parted |
 | No verdict if one machine has read what another wrote over its own file | A lease in a file, and a cache in the build, look just the same. True failures of such controllers would all lose their verdicts |
-| The same, unless the failure comes again with the folders apart | That would spare them, at the price of further runs for each failure. A worker makes none, so a night would still blame. It is the next thing to try |
+| The same, unless the failure comes again with the folders apart | It was meant to spare them, and does not: see below. A worker makes no further runs, so a night would still blame too |
+
+The last was then tried, in `bench/alternatives/folders_apart.py`. A correct toy that keeps its process id in a file failed 5 of 5 runs, and none with the folders apart. But so did a faulty one whose standby crashes, and whose lease is a file: apart, both replicas lead. So that design would excuse a true bug every time. The verdict stands, and a failing recording that was traced now names a file that two machines have written.
 
 ## An image's /tmp
 

@@ -8,4 +8,6 @@
 
 **Cost, and what is left.** Up to two minutes for each run that a sick machine has lost. A timed night relies on its many runs.
 
-**Test.** `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`, `test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over`.
+**If the first worker then starts it,** the build is flaky or the machine was repaired. That passed too. Now that worker's next clean run of the build has no verdict, and says why. A true repair so costs one run its verdict, unless the worker is restarted. Starts that failed under load do not count. A build that never comes back to that worker is still excused, since one unfit machine must not spoil every night.
+
+**Test.** `test_a_build_that_failed_to_start_elsewhere_must_start_many_times_in_a_row`, `test_a_build_must_still_prove_that_it_starts_after_its_job_was_taken_over`, `test_four_failed_starts_in_a_row_count_against_a_build_too`.

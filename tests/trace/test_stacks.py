@@ -135,7 +135,7 @@ def crash(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Crash]:
                 poller.serve(poller.wait(1))
                 process.see_deaths_out()
             process.end()
-            status, stack, _, pythons = process.death
+            status, stack, _, pythons, _ = process.death
             return crash_violation(0, status, [*process.log], stack=stack, pythons_stack=pythons)
 
         yield run
@@ -337,6 +337,31 @@ def test_a_childs_fault_is_no_crash_if_it_is_a_part_of_the_first_start(
     lines += [{"do": "settle"}, {"do": "link-down", "a": 1, "b": 2}]
     (scenario := tmp_path / "scenario.jsonl").write_text("\n".join(map(json.dumps, lines)))
     assert winnow("record", target, "-t", "ring:4", "-s", scenario)[0] == status
+
+
+TRIES = "def tries(): os.wait() if os.fork() else ctypes.CDLL('./try.so').attempt()"
+
+
+@pytest.mark.parametrize(
+    ("instruction", "code", "status"),
+    [
+        ("0x06", "tries(); os.fork() or time.sleep(1e6); react = id", 0),
+        ("0x06", "react = lambda _: tries()", 4),
+        ("0x0f, 0x0b", "react = lambda _: tries()", 1),
+        ("0x06", "react = lambda _: ctypes.CDLL('./try.so').attempt()", 1),
+    ],
+    ids=["before it forks workers", "once it is ready", "a compiler's trap", "not in a child"],
+)
+def test_a_childs_instruction_that_the_machine_lacks_is_not_blamed(
+    tmp_path: Path, instruction: str, code: str, status: int
+) -> None:
+    library, source = tmp_path / "try.so", f'void attempt() {{ asm(".byte {instruction}"); }}'
+    subprocess.run(
+        ["gcc", "-shared", "-xc", "-", "-o", library], input=source, text=True, check=True
+    )
+    code = f"import ctypes\n{TRIES}\n{code}".replace("./try.so", str(library))
+    target = make_target(tmp_path / "target", code)
+    assert winnow("record", target, "-t", "ring:4", "-s", cuts(tmp_path, 1))[0] == status
 
 
 def test_a_child_that_a_supervisor_replaces_at_the_start_has_crashed(tmp_path: Path) -> None:

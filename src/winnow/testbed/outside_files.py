@@ -1,6 +1,10 @@
-"""Notes which files a run has read outside its build, and whether they have changed."""
+"""Notes which files a run has read outside its build, and whether they have changed. It also
+names those that its machines have shared.
+"""
 
 import os
+from collections import defaultdict
+from pathlib import Path
 
 from winnow.builds.records import UnfrozenFiles
 from winnow.builds.store import PROVIDED_VARIABLE
@@ -25,6 +29,24 @@ def unfrozen_files(deployment: Deployment) -> UnfrozenFiles | None:
         return None
     read = unfrozen_among(deployment.clock.opened_files(), deployment.workspace.folder)
     return cut_to_fit(read) if read.hashes or deployment.clock.has_helped else None
+
+
+def shared_files(deployment: Deployment) -> list[str]:
+    """Warns of the first file that two machines have written, where real ones would each have had
+    their own. It may be meant as a lease, so the verdict stands.
+    """
+    writers: defaultdict[Path, set[int]] = defaultdict(set)
+    for member in deployment.supervisor.members:
+        for path in () if member.spec.image else deployment.clock.outlets_of(member.id):
+            writers[path].add(member.id.machine)
+    folders = deployment.workspace.here, *deployment.workspace.view.places.values(), Path("/tmp")
+    shared = (path for path, machines in writers.items() if len(machines) > 1)
+    return [
+        f"several machines have written {path.name}, which they share only under Winnow "
+        "(if each should have its own, keep it in {state_dir})"
+        for path in shared
+        if any(map(path.is_relative_to, folders)) and path.is_file() and path.suffix != ".pyc"
+    ][:1]
 
 
 def why_later_code(deployment: Deployment) -> str:

@@ -16,7 +16,7 @@ from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.failed_inputs import FailedInputs
 from winnow.testbed.judgement import Facts, judge
-from winnow.testbed.outside_files import unfrozen_files, why_later_code
+from winnow.testbed.outside_files import shared_files, unfrozen_files, why_later_code
 from winnow.testbed.probing import Prober
 from winnow.testbed.processes.installs import local_supplies
 from winnow.testbed.settling.patience import (
@@ -420,6 +420,8 @@ class Run:
         if summary.violation or summary.obstacle:
             self.require_undamaged_build()
         summary = self._with_unfrozen_files(summary)
+        if summary.violation and self.header.made_by != "replay":
+            summary = replace(summary, warnings=(*summary.warnings, *shared_files(self.testbed)))
         on_verdict(summary)
         self._complete_trace(summary, attachments or {})
         return summary

@@ -132,7 +132,6 @@ def test_a_first_build_that_fails_four_starts_in_a_row_is_left_to_the_other_work
     assert isinstance(outcome, Failed) and outcome.is_failed_start and outcome.trace
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repaired machine starts it so too")
 def test_four_failed_starts_in_a_row_count_against_a_build_too(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -238,6 +238,9 @@ def test_a_forbidden_line_in_a_compressed_file_or_over_its_like_does_not_pass(
 
 
 _CALL_SYSLOG = "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect_ex('OUTSIDE')"
+_CALL_A_PORT = (
+    "socket.socket(type=socket.SOCK_DGRAM).connect_ex(('127.0.0.1', %d))"  # sends nothing
+)
 
 
 @pytest.mark.parametrize(
@@ -245,10 +248,19 @@ _CALL_SYSLOG = "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect_ex('OUT
     [
         (_CALL_SYSLOG, "system's log"),
         (f"{_CALL_SYSLOG}; open('log', 'a')", ""),
+        (_CALL_A_PORT % 514, "or a server"),
+        (_CALL_A_PORT % 53, ""),
         ("open('OUTSIDE', 'w').write('FATAL')", "logged to moved"),
         ("open('OUTSIDE', 'w').write('fine')", ""),
     ],
-    ids=["syslog", "syslog beside a log for errors", "an outside file", "a harmless one"],
+    ids=[
+        "syslog",
+        "syslog beside a log for errors",
+        "a log server",
+        "another port",
+        "an outside file",
+        "a harmless one",
+    ],
 )
 def test_a_silent_log_does_not_pass_if_it_may_have_moved_out_of_the_run(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, code: str, why: str

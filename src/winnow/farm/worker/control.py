@@ -10,6 +10,8 @@ controller that is known to be good, in a new sandbox and with no input.
    is an earlier build of the same controller, or else the build itself. If neither starts, this
    machine may be unable to run that controller. The run is lost, and is made on another worker.
    The build may also be one that seldom starts, so that worker first starts it again and again.
+   If the first worker later does start it, the build may be flaky or the machine may
+   have been repaired. Nothing tells which, so that run has no verdict.
 
 If the controls are fine, the run stands, and is never made again.
 """
@@ -60,6 +62,7 @@ class Confirmation(NamedTuple):
 class Controls:
     def __init__(self, children: Children, installer: Installer) -> None:
         self.is_healthy = False  # whether the responder has run here, and not failed since
+        self._unstarted: tuple[Target, str] | None = None  # the latest such build, and how it ended
         self._children = children
         self._installer = installer
 
@@ -84,10 +87,24 @@ class Controls:
         trouble = await self.require_health()
         if not unknown.is_at_start or (earlier and await self._starts(earlier, in_place_of=plan)):
             return Confirmation(trouble)
+        starts = [unknown]
         for _ in range(_STARTS_OF_THE_BUILD_ITSELF):
             if (answer := await self._start(plan)).outcome.is_judged:
                 return Confirmation(trouble, answer.file)
+            starts.append(answer.outcome)
+        if not trouble and all(
+            it.reason is Reason.FAILED_START and not it.trouble for it in starts
+        ):
+            self._unstarted = plan.target, unknown.detail
         raise CannotStartError(unknown.detail)
+
+    def in_view_of_failed_starts(self, build: Target, outcome: RunOutcome) -> RunOutcome:
+        """Takes the verdict from a build's first clean run after it had failed to start here."""
+        if outcome.ending != "clean" or not self._unstarted or self._unstarted[0] != build:
+            return outcome
+        detail, self._unstarted = self._unstarted[1], None
+        why = "the build is flaky, or its machine was repaired: it now starts there, but earlier"
+        return RunOutcome(Reason.FAILED_START, f"{why} {detail}")
 
     async def prove_start(self, plan: CampaignPlan) -> AsyncIterator[ChildAnswer]:
         """Starts a build again and again that another machine could not start."""

@@ -197,7 +197,8 @@ class Fuzzing:
         elif ran.outcome.ending == "unknown":
             await _with_time_to_end(self._put_to_the_control(ran, plan))
         else:
-            self._runs.append(ran.outcome)
+            controls = self._worker.controls
+            self._runs.append(controls.in_view_of_failed_starts(plan.target, ran.outcome))
             if ran.outcome.ending == "clean" and self._work.is_one_run:
                 self._trace = ran.trace
 

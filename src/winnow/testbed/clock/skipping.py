@@ -211,8 +211,8 @@ class SkippingClock:
         return read | dict.fromkeys(map(Path, self._paths_listed_as(b"w")), True)
 
     def outlets_of(self, owner: Hashable) -> list[Path]:
-        """The files that a process of the target has tried to write, and the Unix sockets that it
-        has called. It is empty if that was not traced.
+        """The files that a process of the target has tried to write, and the sockets that it has
+        called, with a port as /dev/port/514. It is empty if that was not traced.
         """
         entries = (each.partition(" ") for each in self._paths_listed_as(b"t"))
         return [Path(path) for pace, _, path in entries if int(pace) == self._paces.get(owner)]

@@ -21,13 +21,18 @@ from winnow.trace.targets.target import Target
 _READ_BYTES = 1 << 20
 _START_BYTES = 1024  # a text has no zero byte there
 _SYSTEMS_LOGS = "/dev/log", "/var/run/syslog", "/var/run/log", "/run/systemd/journal"
+# Of syslog, Loki, OpenTelemetry, Logstash, Splunk, Python's SocketHandler, GELF and Fluentd.
+_LOG_SERVERS_PORTS = 514, 601, 6514, 3100, 4317, 4318, 5044, 8088, 9020, 12201, 24224
 
 
 def may_log_to_the_system(logs: Sequence[LogFile], outlets: Iterable[Path]) -> bool:
-    """Whether a process has called syslog or journald, and never opened one of its silent logs."""
+    """Whether a process has called syslog, journald or a log server, and never opened one of its
+    silent logs.
+    """
     silent = {log.find().name for log in logs if log.is_silent}
     paths = [*outlets] if silent else []
-    has_called = any(path.is_relative_to(each) for path in paths for each in _SYSTEMS_LOGS)
+    servers = *_SYSTEMS_LOGS, *(f"/dev/port/{each}" for each in _LOG_SERVERS_PORTS)
+    has_called = any(path.is_relative_to(each) for path in paths for each in servers)
     return has_called and not silent <= {path.name for path in paths}
 
 

@@ -8,6 +8,9 @@ It does so as it starts, whatever has happened before, and needs the child no mo
     a child dies only when it is started again                      a crash, perhaps over its files
     a child dies, and the same command is run in its place          a crash under a supervisor
     a child dies once the controller has come up                    a crash
+
+If the machine has *refused* an instruction or a call, the death is never held against the build. It
+is a feature test in the first start, whatever follows. Otherwise the run has no verdict.
 """
 
 import signal
@@ -48,5 +51,7 @@ class FeatureTests:
         return [
             death
             for death in excused
-            if death.birth and any(it[0] == death.birth[0] and it > death.birth for it in living)
+            if death.birth
+            and not death.is_refusal
+            and any(it[0] == death.birth[0] and it > death.birth for it in living)
         ]

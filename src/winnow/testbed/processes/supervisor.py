@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from winnow.testbed.processes.feature_tests import FeatureTests
 from winnow.testbed.processes.machine import Machine
@@ -30,6 +31,7 @@ class Supervisor:
     def __post_init__(self) -> None:
         self.members = [each for machine in self.machines for each in machine.members.values()]
         self.warnings: dict[str, None] = {}  # of the faults that were not taken for crashes
+        self.doubt = ""  # says so if one of those may have been a crash
         self._feature_tests = FeatureTests()
         self._starting: set[Member] = set()  # that had not come up at the last look
         self._due_since_s: float | None = None
@@ -132,8 +134,7 @@ class Supervisor:
         endings = [Death(status, None) for status in dict.fromkeys(process.deaths.failures)]
         process.deaths.failures.clear()
         if process.deaths.dying:
-            is_starting, may_be_one = member in self._starting, self._feature_tests.may_be_one
-            process.see_deaths_out(lambda death: is_starting and may_be_one(member, death))
+            process.see_deaths_out(partial(self._may_excuse, member))
             endings += process.deaths.counted[-1:]
             for death in process.deaths.excused:
                 self._warn_of(member, death)
@@ -147,6 +148,20 @@ class Supervisor:
                 process.let_servers_go()
         for death in endings:
             self._judge(member, death)
+
+    def _may_excuse(self, member: Member, death: Death) -> bool:
+        if member in self._starting and self._feature_tests.may_be_one(member, death):
+            return True
+        recorded, how = member.around.options.recorded_crash, f"signal {-death.status}"
+        if not death.is_refusal or (recorded and recorded.witnesses[0].kind == how):
+            return False
+        if member.process and member.process.ends_with_any_death:
+            self.doubt = (
+                f"a process of {member} died of {how} {death.stack}, and Winnow cannot tell "
+                "whether it has crashed or only tried a feature of this machine (try that before "
+                "`ready`)"
+            )
+        return True
 
     def _judge(self, member: Member, death: Death) -> None:
         process = member.process

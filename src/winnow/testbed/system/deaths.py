@@ -32,6 +32,7 @@ class Death(NamedTuple):
     stack: CallStack | None  # None for an exit with no fault
     birth: tuple[int, int, int] | None = None  # see `unwinder.birth_of`
     pythons_stack: tuple[str, ...] = ()  # see processes/native/python_stack.c
+    is_refusal: bool = False  # this machine lacks or forbids an instruction or a call that it made
 
 
 class Deaths:
@@ -42,6 +43,7 @@ class Deaths:
         self._stacks: dict[int, CallStack] = {}
         self._births: dict[int, tuple[int, int, int]] = {}
         self._pythons: dict[int, tuple[str, ...]] = {}
+        self._refused: set[int] = set()
         self.excused: list[Death] = []  # see processes/feature_tests.py
         self.dying: list[int] = []  # the processes that nobody has waited for yet
         self.failures: list[int] = []  # the statuses of the latest exits with no fault
@@ -56,6 +58,8 @@ class Deaths:
                 self.failures.append(int(status))
             case [b"server", status]:
                 self.of_a_server = self.of_a_server or int(status)
+            case [b"refused", pid]:
+                self._refused.add(int(pid))
             case [b"python", pid, found]:
                 with suppress(msgspec.DecodeError):
                     self._pythons[int(pid)] = msgspec.json.decode(found, type=tuple[str, ...])
@@ -79,6 +83,7 @@ class Deaths:
                 self._stacks.get(pid, UNREAD),
                 self._births.get(pid),
                 self._pythons.get(pid, ()),
+                pid in self._refused,
             )
             for pid, status in self._statuses.items()
             if (status < 0 and pid not in self.dying) or pid in self._stacks

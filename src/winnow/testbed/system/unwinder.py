@@ -28,6 +28,8 @@ _MOST_FRAMES, _MOST_TOLD = 512, 32
 _LONGEST_NAME = 200
 _MEMORY = 0
 _START_TIME = 19  # among the fields of /proc/PID/stat that follow the name
+_REFUSALS = -4, -31  # SIGILL and SIGSYS
+_TRAPS = b"\x0f\x0b", b"\x0f\xb9"  # ud2 and ud1, with which compilers end a program
 _GO_PANIC, _GO_SECTION = 2, b"Go\0\0"  # its status, and the owner of a note in its programs
 # These only pass a fault on, or differ between processors, as __strlen_avx2 and __strlen_evex do.
 _SYSTEM_FILE = re.compile(r"(?:ld|lib(?:c|m|pthread|gcc_s|stdc\+\+|c\+\+(?:abi)?|\w*san))[.-]")
@@ -230,9 +232,11 @@ if __name__ == "__main__":
     except OSError as error:
         stack = None if status >= 0 else {"doubt": f"its stack could not be read ({error})"}
     if stack is not None:
-        birth = f"\nbirth {pid} {json.dumps(birth_of(pid))}"
-        birth += f"\npython {pid} {json.dumps(_pythons_stack(facts[0]))}"
-        os.write(1, f"{birth}\nstack {pid} {json.dumps(stack)}\n".encode())
+        news = f"\nbirth {pid} {json.dumps(birth_of(pid))}"
+        news += f"\npython {pid} {json.dumps(_pythons_stack(facts[0]))}"
+        if status in _REFUSALS and _read(facts[-1], 2) not in _TRAPS:
+            news += f"\nrefused {pid}"
+        os.write(1, f"{news}\nstack {pid} {json.dumps(stack)}\n".encode())
     if stack is not None and (cores := os.environ.get("WINNOW_CORES")):
         write_core = runpy.run_path(str(Path(__file__).with_name("core_file.py")))["write_core"]
         write_core(Path(cores), _MEMORY, facts[0], max(-status, 0), facts[4:])

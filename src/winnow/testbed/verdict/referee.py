@@ -196,6 +196,7 @@ class Referee:
             if are_logs_judged and any(log.has_lost_lines for log in member.logs)
         )
         doubt = next(losses, self.outages.doubt or deployment.tracebacks.doubt)
+        doubt = doubt or deployment.supervisor.doubt
         return deployment.why_blind or deployment.judge.why_blind or doubt or self._moved_log()
 
     def _stray_texts(self) -> list[Path]:
@@ -212,7 +213,8 @@ class Referee:
         for member in self._deployment.supervisor.members if self._readers_of_logs else ():
             if may_log_to_the_system(member.logs, self._outlets_of(member)):
                 why = "one of its `logs` is silent (have it open that file, or log there alone)"
-                return f"{member} may have sent a violation to the system's log, since {why}"
+                where = "to the system's log or a server"
+                return f"{member} may have sent a violation {where}, since {why}"
         for text in self._stray_texts():
             if has_a_violation(text, self._deployment.target):
                 return f"a violation may have been logged to {text.name} (add that file to `logs`)"

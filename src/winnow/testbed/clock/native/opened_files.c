@@ -4,8 +4,8 @@
  * absolute path, and a zero byte. Links are not resolved, and a call that then fails is listed too.
  * The new name of a renamed or linked file counts as written, since programs save data in that way.
  * Both names of a rename or link that fails with EXDEV are listed in any case, after an "x".
- * So is each file that one of the target's processes writes, and each Unix socket that it calls:
- * after a "t", the number of its pace, and a space.
+ * So is each file that one of the target's processes writes, and each socket that it calls:
+ * after a "t", the number of its pace, and a space. A port is given as in "/dev/port/514".
  */
 #include "timekeeper.h"
 
@@ -116,8 +116,14 @@ static void list_called_socket(struct thread *thread, registers *call)
 {
     struct sockaddr_un address = {0};
     socklen_t size = earlier((socklen_t)*argument(call, 2), sizeof address - 1);
-    if (read_memory(thread, *argument(call, 1), &address, size) && address.sun_family == AF_UNIX &&
-        *address.sun_path == '/')
+    if (!read_memory(thread, *argument(call, 1), &address, size))
+        return;
+    const unsigned char *port = (unsigned char *)address.sun_path; /* in both versions of IP */
+    if (address.sun_family == AF_INET || address.sun_family == AF_INET6)
+        snprintf(address.sun_path, sizeof address.sun_path, "/dev/port/%d", port[0] << 8 | port[1]);
+    else if (address.sun_family != AF_UNIX)
+        return;
+    if (*address.sun_path == '/')
         list_as_targets(thread, address.sun_path);
 }
 
