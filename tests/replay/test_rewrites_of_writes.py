@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from tests.replay.test_rewrites import ALONE, DEAD_LINK, DOWN, MOMENT_S, Story
+from winnow.protocols.grpc_calls import CallMessage
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.targets.devices import GnmiSpec, P4RuntimeSpec
 
@@ -50,3 +51,20 @@ def test_an_openflow_recording_is_offered_neither() -> None:
     for inputs in ((EARLIER, DOWN), (DOWN, RESET)):
         forms = Story(ALONE).do(SETTLE, *inputs).ending_in(*DEAD_LINK)
         assert not {"news-during-a-write", "unsent-write"} & forms.keys()
+
+
+def test_a_lost_write_is_also_tried_with_the_outages_that_shaped_its_harm() -> None:
+    later = Line("link-down", a=2, b=4)
+    story = Story(ON_P4RUNTIME).do(SETTLE, EARLIER, SETTLE, DOWN, RESET, later)
+    full = story.ending_in(*DEAD_LINK)["unsent-write-in-full"]
+    assert full == [EARLIER, DOWN, RESET, replace(later, wait_s=MOMENT_S)]
+
+
+def test_only_the_write_to_a_suspect_is_held_while_all_later_changes_come() -> None:
+    write = CallMessage("WRITE_REQUEST", 1).encode()
+    news, more = Line("link-down", a=2, b=4), Line("link-up", a=1, b=4)
+    story = Story(ON_P4RUNTIME).do(SETTLE, EARLIER, SETTLE, DOWN).send(~0, 3, write).do(news, more)
+    *inputs, settle = story.ending_in(*DEAD_LINK)["stale-switch"]
+    assert inputs == [EARLIER, DOWN, replace(news, wait_s=MOMENT_S), more]
+    (held,) = settle.orderings
+    assert (held.then, held.since) == (Selector(3, "to-switch", "WRITE_REQUEST"), 3)

@@ -14,6 +14,9 @@ import re
 from collections.abc import Iterator
 from itertools import combinations
 
+from msgspec.structs import replace
+
+from winnow.protocols.southbound import type_of
 from winnow.replay.graph import Edge
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, before
@@ -29,8 +32,10 @@ def unanswered_write(recording: FailedRun) -> Iterator[Rewrite]:
     the first. To offer both would find whichever bug is the commoner.
     """
     if recording.target.protocol.answers_writes and _suspects(recording):
-        breaks = _fresh_breaks(recording)
-        yield from _unsent_write(recording, breaks) if breaks else _news_during_a_write(recording)
+        for fault in (breaks := _fresh_breaks(recording)):
+            yield from _unsent_write(recording, fault)
+        if not breaks:
+            yield from _news_during_a_write(recording)
 
 
 def _suspects(recording: FailedRun) -> set[int]:
@@ -60,22 +65,39 @@ def _fresh_breaks(recording: FailedRun) -> list[PastInput]:
     ]
 
 
-def _unsent_write(recording: FailedRun, breaks: list[PastInput]) -> Iterator[Rewrite]:
-    for fault in breaks:
-        changes = (it for it in recording.met_by(fault) if it.is_change)
-        # A switch's own reboot brings it no write.
-        others = [it for it in changes if it.line.port or it.line.switch != fault.line.switch]
-        for change in others[:_MOST_CHANGES]:
-            inputs = numbers_of((change.failure, change, fault, fault.recovery))
-            calm = before(min(change.number, fault.number), *([SETTLE] if change.failure else []))
-            ends = filter(None, [fault.recovery])
-            waits = tuple(Edge("wait", end.number, seconds=recording.moment_s) for end in ends)
-            yield Rewrite("unsent-write", inputs, calm, waits)
+def _in_the_recorded_network(recording: FailedRun, first: PastInput) -> list[PastInput]:
+    """The changes that were in force at this input, and all from then on. They decide what harm a
+    stale switch does.
+    """
+    changes = [it for it in recording.steps if it.is_change]
+    moves = (it for it in changes if it.line.host in recording.witness.hosts)
+    places = {it.line.host: it for it in moves if it.number < first.number}
+    later = (it for it in changes if it.number >= first.number or it.until_s >= first.at_s)
+    return [*places.values(), *later]
+
+
+def _unsent_write(recording: FailedRun, fault: PastInput) -> Iterator[Rewrite]:
+    def waits(*steps: PastInput | None) -> tuple[Edge, ...]:
+        return tuple(Edge("wait", it, seconds=recording.moment_s) for it in numbers_of(steps))
+
+    changes = (it for it in recording.met_by(fault) if it.is_change)
+    # A switch's own reboot brings it no write.
+    others = [it for it in changes if it.line.port or it.line.switch != fault.line.switch]
+    for change in others[:_MOST_CHANGES]:
+        first, last = sorted((change, fault), key=lambda it: it.number)
+        calm = before(first.number, SETTLE)
+        inputs = numbers_of((change.failure, change, fault, fault.recovery))
+        yield Rewrite("unsent-write", inputs, calm if change.failure else (), waits(fault.recovery))
+        around = _in_the_recorded_network(recording, first)
+        following = next((it for it in around if it.number > last.number), None)
+        if (whole := numbers_of((*around, fault, fault.recovery))) != inputs:
+            yield Rewrite("unsent-write-in-full", whole, calm, waits(fault.recovery, following))
 
 
 def _news_during_a_write(recording: FailedRun) -> Iterator[Rewrite]:
     writes = Selector(direction="to-switch", type=recording.target.protocol.entry_write)
     changes, moment_s = [it for it in recording.recent if it.is_change], recording.moment_s
+    yield from _one_stale_switch(recording, writes)
     for news, cause in combinations(changes[:_MOST_CHANGES], 2):
         if news.burst == cause.burst == changes[0].burst:
             edges = (
@@ -84,3 +106,26 @@ def _news_during_a_write(recording: FailedRun) -> Iterator[Rewrite]:
             )
             inputs = numbers_of((cause.failure, cause, news.failure, news))
             yield Rewrite("news-during-a-write", inputs, edges=edges)
+
+
+def _one_stale_switch(recording: FailedRun, writes: Selector) -> Iterator[Rewrite]:
+    """Holds the last write of one suspect alone, while all later changes come. Its cause is one of
+    the two changes before it.
+    """
+    last_burst, moment_s = recording.steps[-1].burst, recording.moment_s
+    changes = [it for it in recording.steps if it.is_change and it.burst == last_burst]
+    sent = recording.messages(changes[0].position) if changes else ()
+    written_s = {it.dest: it.time_us / 1e6 for it in sent if type_of(it.data) == writes.type}
+    for back in (1, 2):
+        for switch in sorted(_suspects(recording) & written_s.keys(), key=written_s.__getitem__):
+            at = sum(it.at_s < written_s[switch] for it in changes[:-1]) - back
+            if at < 0:
+                continue
+            cause, news, last = changes[at], changes[at + 1], changes[-1]
+            held = replace(writes, switch=switch)
+            edges = (
+                Edge("wait", news.number, seconds=moment_s),
+                Edge("late", last.number, cause.number, None, held, moment_s, is_at_settle=True),
+            )
+            inputs = numbers_of(_in_the_recorded_network(recording, cause))
+            yield Rewrite("stale-switch", inputs, before(cause.number, SETTLE), edges)
