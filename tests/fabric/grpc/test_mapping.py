@@ -1,5 +1,7 @@
 """What the target maps of a pipeline is judged. The rest is stored, and leaves no verdict."""
 
+from typing import Any
+
 import pytest
 from msgspec.structs import replace
 
@@ -177,16 +179,61 @@ def test_counters_and_meters_are_stored_and_only_a_meter_could_matter() -> None:
     assert [each.config.cir for each in client.read("meter_entry", meter_id=302)] == [5, 5]
 
 
-def test_a_member_of_an_action_profile_must_exist_and_stays_while_it_is_used() -> None:
-    client = P4Client()
+def with_a_profile(spec: P4RuntimeSpec = SPEC) -> P4Client:
+    client = P4Client(spec=spec)
     client.p4info.action_profiles.add(preamble=preamble(301, "ecmp"), table_ids=[L2])
     client.p4info.tables[2].implementation_id = 301
-    client.ready()
+    return client.ready()
+
+
+def all_ways(client: P4Client) -> list[list[int]]:
+    first = client.switch.probe(1, TO_MAC_2)
+    return sorted([port for port, _ in way.exits] for way in (first, *first.other_ways))
+
+
+def test_each_live_member_of_a_group_is_a_way_as_it_is_now() -> None:
+    client = with_a_profile()
+
+    def member(verb: str, number: int, *what: Any) -> None:
+        fields = {"action_profile_id": 301, "member_id": number, **action(*what)}
+        assert change(client, verb, "action_profile_member", **fields).edited_otherwise
+
+    for port in (2, 3):
+        member("INSERT", port, "forward", port)
+    members = [{"member_id": 2, "weight": 1}, {"member_id": 3, "weight": 1, "watch_port": b"\3"}]
+    change(
+        client, "INSERT", "action_profile_group", action_profile_id=301, group_id=7, members=members
+    )
+    assert not client.insert(l2(2) | {"action": {"action_profile_group_id": 7}}).is_unfaithful
+    assert all_ways(client) == [[2], [3]]
+    member("MODIFY", 2, "drop")
+    assert all_ways(client) == [[], [3]]
+    client.switch.set_port(3, False)
+    assert all_ways(client) == [[]]
+
+
+@pytest.mark.parametrize("is_mapped", [True, False])
+def test_an_entrys_own_set_of_actions_is_judged_if_all_are_mapped(is_mapped: bool) -> None:
+    client = with_a_profile(SPEC if is_mapped else replace(SPEC, actions={"drop": "drop"}))
+    actions = [{**action("forward", port), "weight": 1} for port in (2, 4)]
+    own_set = {"action_profile_action_set": {"action_profile_actions": actions}}
+    assert client.insert(l2(2) | {"action": own_set}).is_unfaithful != is_mapped
+    assert not is_mapped or all_ways(client) == [[2], [4]]
+
+
+def test_a_member_whose_action_is_not_mapped_ends_the_verdicts() -> None:
+    client = with_a_profile(replace(SPEC, actions={"drop": "drop"}))
+    member = {"action_profile_id": 301, "member_id": 1, **action("forward", 2)}
+    assert change(client, "INSERT", "action_profile_member", **member).is_unfaithful
+
+
+def test_a_member_of_an_action_profile_must_exist_and_stays_while_it_is_used() -> None:
+    client = with_a_profile()
     entry = l2(2) | {"action": {"action_profile_member_id": 1}}
     member = {"action_profile_id": 301, "member_id": 1, **action("forward", 2)}
     assert codes(client.insert(entry))[1] is Code.NOT_FOUND
     change(client, "INSERT", "action_profile_member", **member)
-    assert "an action profile cannot be mapped" in client.insert(entry).warning
+    assert not client.insert(entry).is_unfaithful and ports_taken(client) == [2]
     deletion = change(client, "DELETE", "action_profile_member", **member)
     assert codes(deletion)[1] is Code.FAILED_PRECONDITION
     client.write(update("DELETE", entry))

@@ -16,6 +16,8 @@ from winnow.onboarding.template import target_text
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover, read_trace_bytes
 from winnow.trace.flaws import read_text
+from winnow.trace.targets.devices import P4RuntimeSpec
+from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
 app = typer.Typer()
@@ -27,6 +29,7 @@ app = typer.Typer()
         "winnow init --example frr",
         "winnow init --from lab.clab.yml",
         "winnow init --from compose.yaml",
+        "winnow init --from main.p4info.txtpb",
         "winnow init my-target -- my-controller --listen 127.0.0.1:{openflow_port}",
     )
 )
@@ -38,7 +41,7 @@ def init(
     replicas: Annotated[int, typer.Option(min=1, max=64, metavar="N", help="Copies to run.")] = 1,
     source: Annotated[
         Path | None,
-        typer.Option("--from", metavar="FILE", help="Take over a containerlab or Compose file."),
+        typer.Option("--from", metavar="FILE", help="A containerlab, Compose or P4Info file."),
     ] = None,
     uses_images: Annotated[
         bool, typer.Option(" /--no-images", help="Run a lab with this machine's own programs.")
@@ -48,7 +51,8 @@ def init(
     ] = "",
 ) -> None:
     """Write a commented target file, which tells Winnow how to run your controller."""
-    if sum(map(bool, (command, source, name))) > 1:
+    is_p4info = source is not None and "p4info" in source.name.lower()
+    if sum(map(bool, (command and not is_p4info, source, name))) > 1:
         raise BadInputError("give either --from, --example or a command")
     if name:
         copy_example(name, folder := folder or Path("targets", name))
@@ -63,6 +67,9 @@ def init(
     words = ["winnow", "check", str(path)]
     if source is None:
         texts[path] = target_text(path.resolve().parent.name, command or (), replicas)
+    elif is_p4info:
+        texts[path] = _from_a_p4info(source, path.resolve().parent.name, command or [], replicas)
+        to_mend = ["say what each action does, and fill in the other lines that are comments"]
     elif re.search(
         r"""(^|[\r\n])(\{.*)?["']?(topology|nodes)["']? *:""", read_text(source, "YAML")
     ):
@@ -98,6 +105,16 @@ def init(
         text += "\n  ".join([f"\n{heading}:", *lines]) if lines else ""
     result = {"not_carried_over": left_out, "to_save": to_save, "to_mend": to_mend}
     finish(text, {"target": str(path), **result})
+
+
+def _from_a_p4info(source: Path, name: str, command: list[str], replicas: int) -> str:
+    from winnow.fabric.by_protocol import why_no_switches
+
+    if why := why_no_switches(Target(p4runtime=P4RuntimeSpec())):
+        raise BadInputError(why)
+    from winnow.onboarding import p4info
+
+    return p4info.target_text(source, name, command, replicas)
 
 
 @app.command(epilog=example("winnow install targets/faucet", "winnow install failure.trace"))

@@ -6,9 +6,19 @@ from typing import NamedTuple
 
 from winnow.fabric.device import Effects
 from winnow.fabric.grpc.p4 import others
-from winnow.fabric.grpc.p4.entries import CheckedEntry, EntryKey, P4Rule, entry_of, table_with
+from winnow.fabric.grpc.p4.entries import (
+    CheckedEntry,
+    Choice,
+    EntryKey,
+    P4Action,
+    P4Rule,
+    entry_of,
+    read_action,
+    table_with,
+    watched_port_of,
+)
 from winnow.fabric.grpc.p4.others import KINDS, OtherKey, entity_of, kind_of
-from winnow.fabric.grpc.p4.pipeline import Pipeline, TableInfo, decides
+from winnow.fabric.grpc.p4.pipeline import Pipeline, TableInfo
 from winnow.fabric.grpc.status import BatchError, CallError, Code, UnsupportedCallError, invalid
 from winnow.fabric.switches.tables import FlowEntry, Tables
 from winnow.protocols.grpc_definitions import Proto, p4
@@ -29,6 +39,8 @@ class _Stored(NamedTuple):
     doubt: str = ""
     ports: tuple[int, ...] = ()  # of a multicast group
     uses: tuple[OtherKey, ...] = ()  # the members or the group of an action profile
+    action: P4Action | None = None  # of such a member
+    watched_ports: tuple[int | None, ...] = ()  # of each member of such a group
 
 
 class Entities:
@@ -51,6 +63,16 @@ class Entities:
     def group(self, group_id: int) -> tuple[int, ...]:
         group = self._stored.get(("multicast_group_entry", (group_id,)))
         return group.ports if group else ()
+
+    def choices_of(self, action: P4Action) -> tuple[Choice, ...]:
+        """What an entry's action stands for, if its table has an action profile."""
+        if not action.named:
+            return action.choices
+        stored = self._stored[action.named]
+        if stored.action:
+            return (Choice(stored.action, None),)
+        actions = filter(None, (self._stored[each].action for each in stored.uses))
+        return tuple(map(Choice, actions, stored.watched_ports))
 
     def _why_unknown(self, table: TableInfo) -> str:
         if table.info.is_const_table or table.info.has_initial_entries:
@@ -106,7 +128,7 @@ class Entities:
     def _decides_any(self, table: TableInfo) -> bool:
         """Only a filter's default counts, since most other tables drop what they do not know."""
         default = self.defaults.get(table.place or 0) if self.pipeline.is_a_filter(table) else None
-        by_default = default is not None and decides(default.instructions.effects)
+        by_default = default is not None and default.instructions.may_decide
         return by_default or self._deciding[table.place] > 0
 
     def _checked(self, update: Proto) -> list[tuple[_Key, _Stored | None]]:
@@ -141,7 +163,11 @@ class Entities:
         ports = others.ports_of(given) if kind == "multicast_group_entry" else ()
         members = given.members if kind == _GROUP else ()
         uses = self._existing(*((_MEMBER, (key[1][0], each.member_id)) for each in members))
-        return [(key, _Stored(given.SerializeToString(), None, doubt, ports, uses))]
+        action = read_action(self.pipeline, given.action)[0] if kind == _MEMBER else None
+        watched = tuple(map(watched_port_of, members))
+        return [
+            (key, _Stored(given.SerializeToString(), None, doubt, ports, uses, action, watched))
+        ]
 
     def _checked_entry(self, update: Proto, given: Proto) -> tuple[_Key, _Stored | None]:
         entry = entry_of(self.pipeline, given, with_action=update.type != update.DELETE)
@@ -206,12 +232,12 @@ class Entities:
             return
         self._sizes[key.table_id] += (new is not None) - (old is not None)
         if old and old.rule:
-            self._deciding[old.rule.table] -= decides(old.rule.instructions.effects)
+            self._deciding[old.rule.table] -= old.rule.instructions.may_decide
             table = self.tables.by_id[old.rule.table]
             if indexed := table.find(old.rule.match, old.rule.priority):
                 table.remove(indexed)
         if new and new.rule:
-            self._deciding[new.rule.table] += decides(new.rule.instructions.effects)
+            self._deciding[new.rule.table] += new.rule.instructions.may_decide
             self.tables.by_id[new.rule.table].put(FlowEntry(new.rule, 0, 0, 0, 0, 0.0, 0.0))
 
     def read(self, request: Proto) -> tuple[list[Proto], BatchError | None]:

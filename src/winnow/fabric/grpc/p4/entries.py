@@ -5,13 +5,15 @@ The rules and their error codes are those of the P4Runtime specification.
 from functools import lru_cache
 from typing import NamedTuple
 
-from winnow.fabric.grpc.p4.pipeline import Operand, Pipeline, TableInfo, decides
+from msgspec.structs import replace
+
+from winnow.fabric.grpc.p4.pipeline import Operand, Pipeline, TableInfo
 from winnow.fabric.grpc.status import CallError, Code, invalid
 from winnow.fabric.openflow.actions import Instructions
 from winnow.fabric.openflow.match import Match
 from winnow.fabric.switches.tables import Rule
 from winnow.protocols.grpc_definitions import Proto, p4
-from winnow.trace.targets.devices import Effect
+from winnow.trace.targets.devices import DECIDING, Effect
 
 
 class P4Action(Instructions, frozen=True, gc=False):
@@ -20,9 +22,29 @@ class P4Action(Instructions, frozen=True, gc=False):
     text: str
     effects: tuple[Effect, ...]
     arguments: tuple[tuple[str, int], ...]
+    # In a table with an action profile: the member or group that it names, by its kind and its ids,
+    # or else the actions among which a hash chooses.
+    named: tuple[str, tuple[int, ...]] | None = None
+    choices: "tuple[Choice, ...]" = ()
 
     def __str__(self) -> str:
         return self.text
+
+    @property
+    def may_decide(self) -> bool:
+        return bool(self.named or self.choices) or any(it.verb in DECIDING for it in self.effects)
+
+
+class Choice(NamedTuple):
+    action: P4Action
+    watched_port: int | None  # it is not chosen while that is down
+
+
+def watched_port_of(member: Proto) -> int | None:
+    """Takes a member of a group, or one action of an entry's own set."""
+    if member.HasField("watch"):  # as before version 1.2
+        return int(member.watch)
+    return int.from_bytes(member.watch_port) if member.watch_port else None
 
 
 class EntryKey(NamedTuple):
@@ -106,7 +128,7 @@ def _entry_of(pipeline: Pipeline, serialized: bytes) -> CheckedEntry:
     if entry.HasField("action"):
         action, doubt = _action_of(pipeline, table, entry)
         text, doubts = f"{text} actions={action}", [*doubts, doubt]
-        if not (if_unmapped or key.is_default) and decides(action.effects):
+        if not (if_unmapped or key.is_default) and action.effects and action.may_decide:
             if_unmapped = f'"{table.name}" is `unrelated`, and yet has an entry with {action}'
         if entry.idle_timeout_ns:
             doubts.append("the switches send no notice of an idle entry")
@@ -185,13 +207,19 @@ def _action_of(pipeline: Pipeline, table: TableInfo, entry: Proto) -> tuple[P4Ac
     if kind is None or (kind != "action") != is_indirect:
         needed = "an action of its profile" if is_indirect else "a direct action"
         raise invalid(f'an entry of "{table.name}" must have {needed}')
-    if is_indirect:
-        given = getattr(entry.action, kind)
-        text = f"{kind}:{given}" if isinstance(given, int) else kind
-        return _made(text, (), {}), "an action profile cannot be mapped"
-    if not table.allows(entry.action.action.action_id, as_default=entry.is_default_action):
+    if isinstance(number := getattr(entry.action, kind), int):
+        named = kind.removesuffix("_id"), (table.info.implementation_id, number)
+        return replace(_made(f"{kind}:{number}", (), {}), named=named), ""
+    members = entry.action.action_profile_action_set.action_profile_actions
+    given = [each.action for each in members] if is_indirect else [entry.action.action]
+    if not all(table.allows(it.action_id, as_default=entry.is_default_action) for it in given):
         raise invalid(f'this entry of "{table.name}" cannot have that action')
-    return read_action(pipeline, entry.action.action)
+    read = [read_action(pipeline, each) for each in given]
+    if not is_indirect:
+        return read[0]
+    choices = tuple(map(Choice, (action for action, _ in read), map(watched_port_of, members)))
+    text = "|".join(str(each.action) for each in choices) or "none"
+    return replace(_made(text, (), {}), choices=choices), max(("", *(it for _, it in read)))
 
 
 def read_action(pipeline: Pipeline, given: Proto) -> tuple[P4Action, str]:

@@ -1,22 +1,44 @@
 """Takes one frame through the mapped tables. It changes nothing in the switch."""
 
 from collections.abc import Iterable, Mapping
+from zlib import crc32
 
 from winnow.fabric.device import Forwarding
 from winnow.fabric.frame import Frame
 from winnow.fabric.grpc.p4.entities import Entities
-from winnow.fabric.grpc.p4.entries import P4Rule
+from winnow.fabric.grpc.p4.entries import P4Action, P4Rule
 from winnow.fabric.grpc.p4.pipeline import HEADER_NAMED, TableInfo
-from winnow.fabric.openflow.fields import ETH_TYPE, IP_TTL
+from winnow.fabric.openflow.fields import ETH_TYPE, IP_TTL, IPV4_DST, IPV4_SRC
 from winnow.trace.targets.devices import DECIDING, Effect
+
+
+def every_way(
+    entities: Entities, ports: Mapping[int, bool], in_port: int, frame: Frame
+) -> Forwarding:
+    """What a switch does with a frame, and what it would do if that hashed to other members."""
+    passages = [(first := P4Passage(entities, ports, in_port, frame), 0)]
+    for passage, imposed in passages:
+        for at, count in enumerate(passage.counts[imposed:], imposed):
+            others = ((*passage.picks[:at], it) for it in range(count) if it != passage.picks[at])
+            passages += [(P4Passage(entities, ports, in_port, frame, it), at + 1) for it in others]
+    first.result.other_ways = tuple(passage.result for passage, _ in passages[1:])
+    first.result.lookups += (each for way in first.result.other_ways for each in way.lookups)
+    return first.result
 
 
 class P4Passage:
     """The state of one frame while it is inside one switch."""
 
     def __init__(
-        self, entities: Entities, ports: Mapping[int, bool], in_port: int, frame: Frame
+        self,
+        entities: Entities,
+        ports: Mapping[int, bool],
+        in_port: int,
+        frame: Frame,
+        picks: tuple[int, ...] = (),
     ) -> None:
+        """`picks` stand in for the hash at the first action profiles that the frame meets."""
+        self.picks, self.counts = [*picks], list[int]()  # which member it took, and of how many
         self._entities, self._ports, self._in_port = entities, ports, in_port
         self._metadata = 0
         self.frame = frame
@@ -40,12 +62,25 @@ class P4Passage:
             rule = entry.rule if entry else self._entities.defaults.get(place)
             if isinstance(rule, P4Rule):
                 result.rule = rule
-                if self._carry_out(rule.instructions.effects, dict(rule.instructions.arguments)):
+                action = self._chosen(rule.instructions)
+                if self._carry_out(action.effects, dict(action.arguments)):
                     break
         result.to_controller = self.for_the_controller is not None
         if not (result.exits or result.to_controller or result.dropped):
             is_by_an_entry = isinstance(result.rule, P4Rule) and not result.rule.is_default
             result.dropped = "drop-entry" if is_by_an_entry else "no-entry"
+
+    def _chosen(self, action: P4Action) -> P4Action:
+        """A group with no live member does nothing."""
+        if not (choices := self._entities.choices_of(action)):
+            return action
+        self.result.floods_or_groups = self.result.hashes_or_readdresses = True
+        live = [it for it, port in choices if port is None or self._ports.get(port)] or [action]
+        if len(self.picks) == len(self.counts):
+            flow = IPV4_SRC.read(self.frame.headers) << 32 | IPV4_DST.read(self.frame.headers)
+            self.picks.append(crc32(flow.to_bytes(8)) % len(live))
+        self.counts.append(len(live))
+        return live[self.picks[len(self.counts) - 1]]
 
     def _carry_out(self, effects: Iterable[Effect], arguments: dict[str, int]) -> bool:
         """Returns whether the action has decided the frame's fate. It leaves with all the changes

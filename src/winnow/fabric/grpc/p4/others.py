@@ -1,5 +1,5 @@
-"""The entities of P4Runtime other than table entries. Of these only a multicast group takes part in
-forwarding, and the rest are stored and read back.
+"""The entities of P4Runtime other than table entries. Of these only multicast groups and action
+profiles take part in forwarding, and the rest are stored and read back.
 """
 
 from collections.abc import Iterator
@@ -112,7 +112,9 @@ def check_content(pipeline: Pipeline, kind: str, given: Proto) -> str:
         if any(each.backup_replicas for each in given.replicas):
             return "a backup replica cannot be mapped"
     elif kind == "action_profile_member":
-        read_action(pipeline, given.action)
+        _, doubt = read_action(pipeline, given.action)
+        profiles = {each.info.implementation_id for each in pipeline.order}
+        return doubt if given.action_profile_id in profiles else ""
     if KINDS[kind].is_harmless or pipeline.is_unrelated(kind):
         return ""
     doubts = (pipeline.doubt_of(kind, each) for each in parts_named(pipeline, kind, given))

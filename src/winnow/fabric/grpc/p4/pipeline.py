@@ -21,7 +21,6 @@ from winnow.fabric.openflow.fields import FIELDS, Field
 from winnow.protocols.ethernet import ETHERTYPES
 from winnow.protocols.grpc_definitions import Proto
 from winnow.trace.targets.devices import (
-    DECIDING,
     HEADERS,
     OUT_PORT,
     Effect,
@@ -81,10 +80,6 @@ class TableInfo(NamedTuple):
     def allows(self, action_id: int, *, as_default: bool) -> bool:
         barred = _TABLE_ONLY if as_default else _DEFAULT_ONLY
         return any(it.id == action_id and it.scope != barred for it in self.info.action_refs)
-
-
-def decides(effects: Iterable[Effect]) -> bool:
-    return any(each.verb in DECIDING for each in effects)
 
 
 def _as_mac(number: int) -> str:

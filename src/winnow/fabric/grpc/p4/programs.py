@@ -26,7 +26,7 @@ class Pipelines:
         self._known: dict[bytes, Pipeline] = {}
         self.latest: Pipeline | None = None  # by which a message is spelled out
         try:
-            self.preloaded = None if preloaded is None else self.of(_p4info_in(preloaded))
+            self.preloaded = None if preloaded is None else self.of(p4info_in(preloaded))
             if self.preloaded:
                 Entities(self.preloaded)
         except CallError as error:
@@ -39,7 +39,7 @@ class Pipelines:
         return self.latest
 
 
-def _p4info_in(content: bytes) -> Proto:
+def p4info_in(content: bytes) -> Proto:
     try:
         is_json = content.lstrip().startswith(b"{")
         return (json_format if is_json else text_format).Parse(content.decode(), p4_config.P4Info())

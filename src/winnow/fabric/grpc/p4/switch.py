@@ -14,7 +14,7 @@ from winnow.fabric.grpc.calls import GNMI_METHODS, P4_METHODS, CallAnswer, CallI
 from winnow.fabric.grpc.p4.arbitration import Arbitration, Notice, described
 from winnow.fabric.grpc.p4.describe import UPDATE_TYPES, packet_in_words, request_in_words
 from winnow.fabric.grpc.p4.entries import number_in, shortest
-from winnow.fabric.grpc.p4.forwarding import P4Passage
+from winnow.fabric.grpc.p4.forwarding import P4Passage, every_way
 from winnow.fabric.grpc.p4.pipeline import MappingError
 from winnow.fabric.grpc.p4.programs import Pipelines, Programs
 from winnow.fabric.grpc.status import CallError, Code, invalid
@@ -63,25 +63,22 @@ class P4Switch(GrpcSwitch):
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
         if in_port in self._shut:
             return Forwarding(dropped="disabled-port")
-        passage = self._passage(in_port, frame)
-        if not passage:
+        if not (program := self._programs.running):
             return Forwarding(dropped="no-entry")
-        result = passage.result
-        if any(port in self._shut for port, _ in result.exits):
-            result.exits = [each for each in result.exits if each[0] not in self._shut]
-            result.dropped = "disabled-port"
+        result = every_way(program.entities, self._ports, in_port, frame)
+        for way in (result, *result.other_ways) if self._shut else ():
+            if any(port in self._shut for port, _ in way.exits):
+                way.exits = [each for each in way.exits if each[0] not in self._shut]
+                way.dropped = "disabled-port"
         return result
 
     def take_frame(self, in_port: int, frame: Frame, now_s: float) -> Effects:
-        if in_port not in self._shut and (passage := self._passage(in_port, frame)):
+        if in_port not in self._shut and (program := self._programs.running):
+            passage = P4Passage(program.entities, self._ports, in_port, frame)
             self._emit(passage.result.exits)
             if passage.for_the_controller:
                 self._packet_in(in_port, passage.for_the_controller.to_bytes())
         return self._take_effects()
-
-    def _passage(self, in_port: int, frame: Frame) -> P4Passage | None:
-        program = self._programs.running
-        return P4Passage(program.entities, self._ports, in_port, frame) if program else None
 
     def _packet_in(self, in_port: int, payload: bytes) -> None:
         assert self._programs.running
