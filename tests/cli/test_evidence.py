@@ -99,6 +99,19 @@ def test_what_does_not_fit_is_named_and_the_end_of_a_log_is_kept(
     assert named == {"machine-0/controller.log", "here/controller.py"}
 
 
+def test_a_core_that_lacks_a_large_mapping_is_named(tmp_path: Path) -> None:
+    code = """
+def react(switch):
+    heap = __import__("mmap").mmap(-1, 2**31, flags=0x4002)  # private, and with no reserve
+    heap[0] = 1
+    __import__("ctypes").string_at(0)
+"""
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 1)
+    assert winnow("replay", trace, "--keep", tmp_path / "keep")[0] == 1
+    (core,) = (tmp_path / "keep/replay-1/cores").glob("*.core")
+    assert f"cores/{core.name}: its largest" in (core.parents[1] / "left-out.txt").read_text()
+
+
 @pytest.mark.skipif(not shutil.which("gdb"), reason="gdb is not installed")
 @pytest.mark.parametrize("clock", [[], ["--real-time"]], ids=["skipping", "in real time"])
 def test_gdb_finds_the_faulty_line_and_its_data_in_the_core(

@@ -79,7 +79,8 @@ class EvidenceFolder:
         lines = (f"{it.relative_to(self._folder)}: {why}\n" for it, why in self._left_out.items())
         with suppress(OSError):
             if text := "".join(lines):
-                (self._folder / LEFT_OUT).write_text(text, errors="replace")
+                with (self._folder / LEFT_OUT).open("a", errors="replace") as listing:
+                    listing.write(text)  # after what a core has lost
 
     def _folders(self) -> Iterable[tuple[Path, Path]]:
         """Each folder that holds anything, once, and where its copy goes."""

@@ -40,7 +40,7 @@ def write_core(folder: Path, memory: int, thread: int, signal: int, registers: l
     """Leaves the core in `folder`, beside a copy of the program. `memory` is a descriptor."""
     proc = Path(f"/proc/{thread}")
     program = (proc / "exe").readlink().name.removesuffix(" (deleted)")
-    mappings = _mappings_of(proc)
+    mappings, lost_bytes = _mappings_of(proc)
     notes = _thread_note(thread, signal, registers) + _other_threads(proc, thread)
     notes += _note(_AUXILIARY, (proc / "auxv").read_bytes()) + _files_note(mappings)
     notes_at = _HEADER.size + _SEGMENT.size * (len(mappings) + 1)
@@ -48,7 +48,11 @@ def write_core(folder: Path, memory: int, thread: int, signal: int, registers: l
     head = _HEADER.pack(b"\x7fELF\2\1\1", 4, 62, 1, 0, _HEADER.size, 0, 0, *sizes, 0, 0, 0)
     head += _SEGMENT.pack(_NOTE, 0, notes_at, 0, 0, len(notes), 0, 4)
     folder.mkdir(parents=True, exist_ok=True)
-    with (folder / f"{program}.{thread}.core").open("wb") as core:
+    name = f"{program}.{thread}.core"
+    if lost_bytes:
+        with folder.with_name("left-out.txt").open("a", errors="replace") as listing:
+            listing.write(f"{folder.name}/{name}: its largest mappings, of {lost_bytes:,} bytes\n")
+    with (folder / name).open("wb") as core:
         at = -(-(notes_at + len(notes)) // _PAGE) * _PAGE
         for it in mappings:
             size = it.end - it.start
@@ -60,10 +64,11 @@ def write_core(folder: Path, memory: int, thread: int, signal: int, registers: l
     shutil.copyfile(proc / "exe", folder / program)
 
 
-def _mappings_of(proc: Path) -> list[_Mapping]:
+def _mappings_of(proc: Path) -> tuple[list[_Mapping], int]:
     """What the process has written is kept, as is the start of each file, which identifies it.
 
-    If that is too much, the largest mappings are left out, since the stacks matter most.
+    If that is too much, the largest mappings are left out, since the stacks matter most. It also
+    gives their bytes.
     """
     found = []
     for start, end, mode, offset, name, *written in _MAPPING.findall((proc / "smaps").read_bytes()):
@@ -76,7 +81,7 @@ def _mappings_of(proc: Path) -> list[_Mapping]:
     for each in sorted(found, key=lambda it: it.kept_bytes):
         total += each.kept_bytes
         mappings.append(each if total <= _MOST_BYTES else each._replace(kept_bytes=0))
-    return sorted(mappings)
+    return sorted(mappings), total - sum(each.kept_bytes for each in mappings)
 
 
 def _copy(memory: int, mapping: _Mapping, core: int, at: int) -> None:
