@@ -73,6 +73,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The check of a fix in two rounds](a-check-in-two-rounds.md)
 - [The check of a fix, with idle time skipped](a-check-that-skips-time.md)
 - [The check of a fix, for a controller that is dear to run](a-check-of-a-dear-controller.md)
+- [Three ways in which "fixed" was false](whole-watches-and-slipped-delays.md)
 - [One judge for two builds](one-judge.md)
 - [Declared projects, and other guesses that went](declared-projects.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)

@@ -2,6 +2,8 @@
 
 **The problem.** A true fix of Osprey, which runs on etcd, had made 19 of 145 replays after four minutes with a `grace` of 60 s. The aim is "fixed" in three minutes on four cores, which is 720 s of CPU.
 
+The glances that this entry describes [have since been deleted](whole-watches-and-slipped-delays.md), since they cost truth.
+
 ## Where the time went
 
 | | CPU seconds |

@@ -42,8 +42,25 @@ A binary call of a periodic kind was never shown, since counters make each diffe
 
 All 19 results of Kestrel's and Heron's triggers had a passing run to compare with. One of Osprey that `--max-seconds` had cut short had none.
 
+## Is a stepped replay as good?
+
+`python -m bench.stepping` made three plain and three stepped replays in turns of each of the 19 results of Kestrel's and Heron's triggers, with a pause of 1 s at every stop. The plain ones hit 56 times of 57, and the stepped ones 57 times. Those results are dependable, so this would not show a small loss on a flaky one. It was not measured with `--debug`.
+
+Delve 1.20 was tried once, on a toy in Go. It attached under `--debug`, held the process at the faulty line for 5 s and printed its data, and the replay then hit. `--keep` left that panic's core.
+
+## From a farm
+
+| Option | Verdict |
+|---|---|
+| Keep the evidence of every certificate's replays | Not built. Each search would write cores that few ever read |
+| A new kind of blob | Not built. It would need its own retention, audit, backup and rule of who may read it |
+| **On request, three replays, and each that hits carries an archive in its log** | Chosen. The farm already checks, stores and guards logs. The coordinator takes the archive out as it is downloaded |
+
+The archive takes 64 MiB at most. Each file is a gzip member of its own, the smallest first, so a core that proves too large is left out and named. A second machine checks the log, but cannot check the archive, which is the controller's own output.
+
 ## Still open
 
 - Other threads have only their stack pointer and counter, and no thread has its floating-point registers.
-- The program is kept, but not the libraries that came with its build, and a core that is cut to 1 GiB does not say so.
-- A bug's page gives only the command that keeps the evidence. A download needs a new kind of blob, with its retention and its audit.
+- The program is kept, but not the libraries that came with its build.
+- A result that `--max-seconds` has cut short may have no passing run, since its search made none. That was so for both of two of Osprey.
+- Nobody who has read only the manual has yet found a faulty line in Go, C and Java from this evidence.

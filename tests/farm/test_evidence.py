@@ -68,6 +68,8 @@ def test_a_bugs_page_gives_its_team_the_log_the_state_the_core_and_the_packets(
         assert {blue.get(each).status_code for each in (link, f"/v1{link}", log)} == {404}
         assert blue.post(f"/v1{page}/evidence").status_code == 404
         assert red.get(f"/v1/jobs/{search}/evidence").status_code == 404
+        flood = {"trace": client.status(search).result, "times": 50, "keeps_evidence": True}
+        assert "3 replays at most" in red.post("/v1/replays", json=flood).json()["error"]
     assert b" line 0\n" in kept["machine-0/controller.log"]
     assert kept["machine-0/state/table"] == b"half a row"
     assert kept["machine-0/collected.txt"].startswith(b"no routes")

@@ -84,6 +84,10 @@ class StoredBuild(Struct, frozen=True):
     blob: BlobId  # the blob that holds the whole Target
 
 
+# A certified result may miss, and each replay that hits stores an archive.
+REPLAYS_FOR_EVIDENCE = 3
+
+
 class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
     trace: BlobId
     times: Annotated[int, Meta(ge=1, le=MAX_REPLAYS_IN_A_JOB)]

@@ -1,11 +1,9 @@
 """Has a bug's result replayed for its evidence, as `winnow replay --keep` does, and finds that."""
 
-from winnow.farm.bugs.records import ReplayRequest
+from winnow.farm.bugs.records import REPLAYS_FOR_EVIDENCE, ReplayRequest
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.model.jobs import Job, NotFoundError
 from winnow.farm.model.teams import Commission
-
-_REPLAYS = 3  # a certified result may miss, and only a failing replay keeps its evidence
 
 
 def _trace_of(failure: Job) -> str:
@@ -15,7 +13,11 @@ def _trace_of(failure: Job) -> str:
 async def ask_for_evidence(coordinator: Coordinator, failure: Job, key: str, by: str) -> Job:
     """The job is of the failure's team, also if an operator asks for it."""
     request = ReplayRequest(
-        _trace_of(failure), _REPLAYS, cores=failure.cores, real_time=False, keeps_evidence=True
+        _trace_of(failure),
+        REPLAYS_FOR_EVIDENCE,
+        cores=failure.cores,
+        real_time=False,
+        keeps_evidence=True,
     )
     return await coordinator.frontend.start_replays(request, key, by, Commission(failure.team))
 

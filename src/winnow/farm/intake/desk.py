@@ -15,7 +15,12 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import FIRST_GUESS
-from winnow.farm.bugs.records import MAX_REPLAYS_IN_A_JOB, ReplayRequest, StoredBuild
+from winnow.farm.bugs.records import (
+    MAX_REPLAYS_IN_A_JOB,
+    REPLAYS_FOR_EVIDENCE,
+    ReplayRequest,
+    StoredBuild,
+)
 from winnow.farm.model import jobs
 from winnow.farm.model.jobs import (
     CampaignPlan,
@@ -437,6 +442,10 @@ class Frontend:
         traces, times = wanted.traces, wanted.times * len(wanted.traces)
         if len({*traces}) < len(traces) or times > MAX_REPLAYS_IN_A_JOB:
             raise BadInputError(f"name each trace once, and at most {MAX_REPLAYS_IN_A_JOB} replays")
+        if wanted.keeps_evidence and times > REPLAYS_FOR_EVIDENCE:
+            raise BadInputError(
+                f"a job keeps the evidence of {REPLAYS_FOR_EVIDENCE} replays at most"
+            )
         # The ledger is asked first. While a store is away, the others cannot say that it is gone.
         with _nothing_changed():
             if not await self.registry.hold(wanted.trace):
