@@ -53,4 +53,12 @@ So this is narrower, and [still open](../docs/known-issues.md).
 
 ## The figures
 
-FIGURES
+Each is one run, on four cores of a busy machine.
+
+| `bench.false_fixes`, on fresh results | Verdict |
+|---|---|
+| All 20 false fixes, two at a time | still there, in 0 to 126 s |
+| The true fix of `assumed-master`, with 57 delays | fixed in 43 s |
+| That of `lost-update`, a narrow race with 293 delays | fixed in 294 s |
+
+The other 17 true fixes were not checked. A narrow race now takes up to four times the replays that it did.
