@@ -202,6 +202,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
 - [The same, with fewer turns](where-the-time-goes-with-fewer-turns.md)
+- [Where the time goes, at the release](where-the-time-goes-at-the-release.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
 - [Stores under an overload](stores-under-an-overload.md)
