@@ -1,6 +1,7 @@
 """What a coordinator still holds after hours of searches and campaigns, in simulated time.
 
     python -m bench.farm.soak --hours 8
+    python -m bench.farm.soak --hours 8 --night    one night, in which every run fails
 
 After each hour the farm falls idle, and the objects that one coordinator can reach are counted, by
 the attribute that leads to them. A machine is replaced every few minutes.
@@ -13,8 +14,15 @@ import logging
 import sys
 import types
 from collections import Counter, deque
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
+
+from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
+from tests.farm.simulation.test_night_accounts import REQUEST, _start
+from tests.farm.simulation.test_packs import Flood
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator.node import Coordinator
@@ -71,19 +79,40 @@ async def _soak(world: World, hours: int) -> None:
     for hour in range(1, hours + 1):
         for number in range(ROUNDS_IN_AN_HOUR):
             await _round(world, f"{hour}-{number}")
-        sizes, jobs = sizes_bytes(coordinator), ROUNDS_IN_AN_HOUR * (SEARCHES + CAMPAIGNS)
-        grown = (f"{path} {size // 1000}" for path, size in (sizes - before).most_common(8))
-        print(f"hour {hour}, {jobs} jobs: {sizes.total() // 1000} kB; grown: {', '.join(grown)}")
-        sys.stdout.flush()
-        before = sizes
+        jobs = ROUNDS_IN_AN_HOUR * (SEARCHES + CAMPAIGNS)
+        before = _tell(f"hour {hour}, {jobs} jobs", coordinator, before)
+
+
+async def _soak_in_a_night(world: World, hours: int, folder: Path) -> None:
+    flood = Flood(world, folder)
+    await flood.start(coordinators=1)
+    (coordinator,) = filter(None, (node.coordinator for node in world.coordinators))
+    await _start(world, replace(REQUEST, seconds=3700 * hours))
+    before = sizes_bytes(coordinator)
+    for hour in range(1, hours + 1):
+        await asyncio.sleep(3600)
+        world.sightings.clear()
+        before = _tell(f"hour {hour}, {len(flood.found)} failures so far", coordinator, before)
+
+
+def _tell(when: str, coordinator: Coordinator, before: Counter[str]) -> Counter[str]:
+    sizes = sizes_bytes(coordinator)
+    grown = (f"{path} {size // 1000}" for path, size in (sizes - before).most_common(8))
+    print(f"{when}: {sizes.total() // 1000} kB; grown: {', '.join(grown)}", flush=True)
+    return sizes
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hours", type=int, default=8)
+    parser.add_argument("--night", action="store_true")
     logging.disable(logging.WARNING)
-    world = World(seed=1)
-    world.run(_soak(world, parser.parse_args().hours))
+    world, wanted = World(seed=1), parser.parse_args()
+    if not wanted.night:
+        world.run(_soak(world, wanted.hours))
+        return
+    with TemporaryDirectory() as folder, patch("time.time", lambda: world.now_s), patch("os.fsync"):
+        world.run(_soak_in_a_night(world, wanted.hours, Path(folder)))
 
 
 if __name__ == "__main__":

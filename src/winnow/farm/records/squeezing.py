@@ -1,6 +1,6 @@
-"""Makes the records of ended jobs small, since a coordinator keeps all of them in memory.
+"""Makes the records of jobs small, since a coordinator keeps all of them in memory.
 
-Jobs of one kind that have ended in one way differ in little but their ids and times. So the first
+Jobs of one kind and state differ in little but their ids and times. So the first
 such record serves as the dictionary with which all the later ones are compressed.
 """
 
@@ -8,7 +8,6 @@ import zstandard
 
 from winnow.farm.model.jobs import Job
 
-_SQUEEZED = b"\0"  # and then the number of its dictionary. No JSON begins so
 _MOST_DICTIONARY_BYTES = 2**14
 
 
@@ -18,8 +17,7 @@ class Squeezer:
         self._codecs: list[tuple[zstandard.ZstdCompressor, zstandard.ZstdDecompressor]] = []
 
     def squeeze(self, job: Job, record: bytes) -> bytes:
-        if job.is_open:
-            return record
+        """Gives the number of its dictionary in one byte, and then the compressed record."""
         number = self._numbers.setdefault((job.kind, job.state), len(self._codecs))
         if number == len(self._codecs):
             model = zstandard.ZstdCompressionDict(
@@ -28,9 +26,7 @@ class Squeezer:
             self._codecs.append(
                 (zstandard.ZstdCompressor(1, model), zstandard.ZstdDecompressor(model))
             )
-        return _SQUEEZED + bytes([number]) + self._codecs[number][0].compress(record)
+        return bytes([number]) + self._codecs[number][0].compress(record)
 
     def restore(self, kept: bytes) -> bytes:
-        if not kept.startswith(_SQUEEZED):
-            return kept
-        return self._codecs[kept[1]][1].decompress(kept[2:])
+        return self._codecs[kept[0]][1].decompress(kept[1:])

@@ -123,7 +123,7 @@ def test_the_catalog_of_jobs_needs_no_room_on_a_disk() -> None:
     assert sum(catalog.count_by_state().values()) == 400
 
 
-def test_the_catalog_keeps_an_ended_job_in_less_room_than_its_record_takes() -> None:
+def test_the_catalog_keeps_a_job_in_less_room_than_its_record_takes() -> None:
     ledger = MemoryStorage().ledger
     jobs = [failure(f"job{number}", None, state="failed") for number in range(1000)]
     asyncio.run(save(ledger, *jobs))
