@@ -65,15 +65,6 @@ class Size(NamedTuple):
     def has_recorded_orderings(self) -> bool:
         return self.unlisted == _AS_RECORDED
 
-    def leaves_more_to_chance(self, other: "Size") -> bool:
-        """Whether a trace of this size controls less of a replay than one of the other size.
-
-        It does if it has fewer rules on the order of events, or fixes fewer of the controller's
-        random seeds.
-        """
-        ours, theirs = ((each.unlisted, each.listed_orderings) for each in (self, other))
-        return (not self.has_recorded_orderings and ours < theirs) or self.seeds < other.seeds
-
 
 class Candidates:
     def __init__(self, outline: Outline) -> None:

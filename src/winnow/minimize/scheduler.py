@@ -44,6 +44,9 @@ FEW_TRIES = 3
 _MOST_AT_ONCE = 8
 # A form that may well be the result gets the replays that must come before its batch all at once.
 _CHANCE_TO_MEASURE_AHEAD = 0.4
+# A replay with a rival takes twice as long, and the batch would wait for it if it were the third.
+# So with many slots it changes places with one that runs beside the batch.
+_SWAPPED_TURNS = {2: 9, 9: 2}
 _USUAL_SLOTS = 16
 _ROUNDS_AS_LONG_AS_A_REPLAY = 6
 
@@ -195,6 +198,7 @@ class ReplayScheduler:
             # A race may hang on the machine's speed. So once a candidate has hit, every third
             # replay of it gets half a core. A certificate's replays are left undisturbed.
             turn = trial.started + self._asked[trial]
+            turn = _SWAPPED_TURNS.get(turn, turn) if self._runs_ahead else turn
             is_measured = trial.hits > 0 or trial in self._measured_ahead
             has_rival = is_measured and turn % 3 == 2 and not (in_batch or kind == ALONE)
             ask = Ask(played, in_batch, is_speculative, cost_s, limit_s, keep_log, has_rival, kind)

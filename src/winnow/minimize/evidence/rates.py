@@ -25,29 +25,16 @@ BEST_RATE = 0.98
 class Standard(NamedTuple):
     good: float  # the rate of a candidate that has kept all that matters
     bad: float  # the rate of one that has not
-    proof: float = DECIDED  # how far its blame must fall for it to be trusted
 
     def blame(self, hits: int, misses: int) -> float:
         of_hit, of_miss = self.bad / self.good, (1 - self.bad) / (1 - self.good)
         return hits * math.log(of_hit) + misses * math.log(of_miss)
 
-    def is_proved_by(self, trial: Trial) -> bool:
-        return self.blame(trial.hits, trial.misses) <= -self.proof
-
-    def trusts(self, trial: Trial) -> bool:
-        """Whether a shortened trace has reproduced the bug often enough to pass this test.
-
-        If it may have no more replays, it passes when its outcomes fit the good rate better than
-        the bad one.
-        """
-        is_likelier = self.blame(trial.hits, trial.misses) <= 0
-        return self.is_proved_by(trial) or (trial.is_spent and is_likelier)
-
     def rules_out(self, trial: Trial) -> bool:
         """Whether a shortened trace has reproduced the bug too seldom for this test, or has used up
         its replays without passing.
         """
-        return self.blame(trial.hits, trial.misses) > (-self.proof if trial.is_spent else DECIDED)
+        return self.blame(trial.hits, trial.misses) > (-DECIDED if trial.is_spent else DECIDED)
 
 
 DEPENDABLE = Standard(good=0.97, bad=0.71)

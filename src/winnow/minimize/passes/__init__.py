@@ -46,7 +46,13 @@ WEEDING: Stage = "checking each input", [needed.each_less_one, simplifying.simpl
 # What these show is carried over to a trace with fewer inputs, so with many slots they do not wait.
 AHEAD: Stage = (
     WEEDING[0],
-    [*WEEDING[1], simplifying.as_before, orderings.none, simplifying.plainer_setting],
+    [
+        *WEEDING[1],
+        simplifying.as_before,
+        orderings.none,
+        simplifying.plainer_setting,
+        needed.each_less_one_with_time,
+    ],
 )
 SIMPLIFYING: Stage = (
     "checking each input",

@@ -22,6 +22,8 @@ FEW_ENOUGH_TO_TRY_EACH = 5
 MOST_TO_CLOSE_IN_ON = 20  # with many slots
 _FEW_ANSWERS = 2  # a turn does not wait for so many stragglers
 _TRIES_WITH_FRESH_SEEDS = 4
+# Long waits are cut to these shares side by side, each with its chance, down to so many graces.
+_SHARES_OF_THE_WAITS, _FEWEST_GRACES = ((1 / 2, 0.3), (1 / 4, 0.1), (1 / 8, 0.05)), 1.25
 # The chance that one more input of a short trace can go, and that at which it is taken to be
 # needed. A needless input misleads a reader more than a needless switch or ordering does.
 CHANCE_OF_A_NEEDLESS_INPUT, _LEAST_CHANCE = 0.15, 0.001
@@ -37,7 +39,7 @@ def least_chance(bench: Workbench) -> float:
 
 
 def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far with its long waits dropped or halved.
+    """Proposes the best trace so far with its long waits dropped or shortened.
 
     That is tried early, since every later replay would otherwise pay for them.
     """
@@ -45,9 +47,11 @@ def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     hurried = (each for each in bench.evidence.a_little_larger(lead) if not each.size.gaps_s)
     if graces > 1 and not any(each.misses for each in hurried):
         yield Proposal(replace(candidate, gaps=()), chance=0.3, tries=1, is_aside=True)
-    if graces > 2.5:
-        halved = tuple(Gap(gap.before, round(gap.seconds / 2, 2)) for gap in candidate.gaps)
-        yield Proposal(replace(candidate, gaps=halved), chance=0.3, tries=1, is_aside=True)
+    for share, chance in _SHARES_OF_THE_WAITS:
+        if share * graces > _FEWEST_GRACES:
+            gaps = tuple(Gap(gap.before, round(share * gap.seconds, 2)) for gap in candidate.gaps)
+            # One miss is enough, and that of a fuller form with these inputs counts too.
+            yield Proposal(replace(candidate, gaps=gaps), chance, is_aside=True, least=0.9 * chance)
 
 
 def closing_in(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

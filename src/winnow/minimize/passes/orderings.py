@@ -7,6 +7,7 @@ from none, and only then cut down from all.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -23,13 +24,15 @@ Ordering = Edge | Gap
 
 # Up to this many orderings are each left out alone, side by side. More are left out in groups.
 _MOST_TO_TRY_EACH = 12
+_MOST_AT_ONCE = 2  # of the waits and aims that are tried alone before any other question is settled
 
 
 def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     """Proposes the best trace so far with no constraints at all on the order of events, and with
     only those that the fuzzer or a person wrote. It keeps any that were added as a remedy.
 
-    If an input was aimed at an event, the trace is tried with that alone at the same time.
+    If the trace has a wait, or an input that was aimed at an event, it is tried with that alone at
+    the same time.
     """
     candidate = lead.subsequence
     forms = [replace(keeping(lead, ()), extras=()), replace(candidate, orderings=(), gaps=())]
@@ -39,9 +42,10 @@ def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         forms.append(replace(candidate, style="written"))
     for each in dict.fromkeys(forms):
         yield Proposal(in_likely_setting(bench, lead, each), 0.5, is_aside=True)
-    if any(map(_is_aimed, lead.binding)) and _is_open(bench, lead):
-        likeliest = in_likely_setting(bench, lead, next(each_alone(lead)))
-        yield Proposal(likeliest, chance=0.4, is_aside=True, kind=built_up.__name__)
+    aimed = any(map(_is_aimed, lead.binding)) + len(candidate.gaps)
+    for each in islice(each_alone(lead), min(aimed, _MOST_AT_ONCE) * _is_open(bench, lead)):
+        likely = in_likely_setting(bench, lead, each)
+        yield Proposal(likely, chance=0.4, is_aside=True, kind=built_up.__name__)
 
 
 def built_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
