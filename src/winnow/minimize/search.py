@@ -276,7 +276,8 @@ class Search:
             and evidence.by_the_controller >= _INCONCLUSIVE_TO_GIVE_UP
             and not any(each.attempts for each in evidence.trials.values())
         )
-        if not is_unusable and scheduler.run(stages_for(self._bench, whole), whole):
+        stages = stages_for(self._bench, whole, scheduler.is_roomy)
+        if not is_unusable and scheduler.run(stages, whole):
             return []
         if (
             not is_unusable

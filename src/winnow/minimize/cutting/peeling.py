@@ -37,6 +37,10 @@ from winnow.replay.attempt import Subsequence
 _FEWEST_FAULTS = 8
 # With dozens running, the only even bet left is to leave out next to nothing, which gains nothing.
 _MOST_KEPT = 0.8
+# Of a crowd of cuts only a few must hit, and the shorter those are, the sooner they end and the
+# less they share. So each keeps at most this share, or what it takes to have a fair chance. That
+# holds only while the replays speak for a cause of few faults, since a larger one would be in none.
+_CROWD, _KEPT_IN_A_CROWD, _FAIR_CHANCE, _FEW_FAULTS = 8, 0.55, 0.1, 4.5
 _PEELED_AT_ONCE = 0.25
 _LEAST_CHANCE = 0.03
 # A cause counts for this much while a replay that has it is running, so the next cut seeks others.
@@ -99,8 +103,8 @@ class Peeler:
         self._pool, self._first, self._faults = pool, first, faults
         self._seconds = np.bincount(first, kinship.seconds * pool.inputs)[faults]
         self._fault_at = faults.searchsorted(first)[causes.inputs]
-        needed = np.average(causes.causes.sizes, weights=causes.weights)
-        is_sparse = len(faults) >= max(_FEWEST_FAULTS, 2 * needed)
+        self._needed = float(np.average(causes.causes.sizes, weights=causes.weights))
+        is_sparse = len(faults) >= max(_FEWEST_FAULTS, 2 * self._needed)
         return causes if is_sparse and causes.fit_the_replays else None
 
     @property
@@ -137,6 +141,7 @@ class Peeler:
         networks = {False: np.full(len(order), lead.network)}
         if self._shrinks_topology:
             networks[True] = self._own_networks(order)
+        is_bold = others >= _CROWD and self._needed < _FEW_FAULTS
         offers = []
         for graces, (is_own, network) in product(_WAITS_IN_GRACES, networks.items()):
             if graces > 3 * self._pool.graces:
@@ -148,7 +153,9 @@ class Peeler:
             scale = _COST_OF_NO_NETWORK + (1 - _COST_OF_NO_NETWORK) * network
             cost_s = (self._start_s + seconds) * scale + _COST_OF_WAITING * graces * self._grace_s
             is_allowed = (chances >= _LEAST_CHANCE) & (network <= lead.network / (1 + 0.5 * is_own))
-            is_allowed[int(_MOST_KEPT * len(order)) :] = False
+            fair = int(chances.searchsorted(_FAIR_CHANCE)) + 1
+            bold = max(fair, int(_KEPT_IN_A_CROWD * len(order))) if is_bold else len(order)
+            is_allowed[min(bold, int(_MOST_KEPT * len(order))) :] = False
             worth = _entropy(chances) / cost_s * is_allowed
             depth = int(worth.argmax())
             offers.append((worth[depth], depth, graces, is_own, chances[depth]))

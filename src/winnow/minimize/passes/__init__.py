@@ -27,6 +27,7 @@ from winnow.minimize.scheduler import Stage
 from winnow.minimize.workbench import Workbench
 
 LOOKING: Stage = "looking for a first hit", [opening.guesses, opening.longer_shots]
+LOOKING_WIDELY: Stage = LOOKING[0], [opening.head_start, *LOOKING[1]]
 CHECKING: Stage = "checking that it is the recorded bug", [measuring.experiment]
 CLOSING_IN: Stage = "checking each input", [needed.closing_in]
 CUTTING: Stage = (
@@ -81,7 +82,7 @@ STEADYING: Stage = (
 def stages_for(bench: Workbench, lead: Trial, is_roomy: bool = False) -> list[Stage]:
     """Lists the steps that may improve on the best trace so far (`lead`), in order of priority."""
     if not lead.hits:
-        return [LOOKING]
+        return [LOOKING_WIDELY if is_roomy else LOOKING]
     if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
         return [CHECKING, STEADYING]

@@ -12,6 +12,7 @@ from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes import inputs
 from winnow.minimize.passes.inputs import cut_of
 from winnow.minimize.passes.network import on_network
+from winnow.minimize.passes.simplifying import is_hopeful
 from winnow.minimize.passes.stronger import each_less_one_extra
 from winnow.minimize.scheduler import FEW_TRIES, Proposal
 from winnow.minimize.workbench import Workbench
@@ -48,10 +49,9 @@ def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     if graces > 1 and not any(each.misses for each in hurried):
         yield Proposal(replace(candidate, gaps=()), chance=0.3, tries=1, is_aside=True)
     for share, chance in _SHARES_OF_THE_WAITS:
-        if share * graces > _FEWEST_GRACES:
-            gaps = tuple(Gap(gap.before, round(share * gap.seconds, 2)) for gap in candidate.gaps)
-            # One miss is enough, and that of a fuller form with these inputs counts too.
-            yield Proposal(replace(candidate, gaps=gaps), chance, is_aside=True, least=0.9 * chance)
+        gaps = tuple(Gap(gap.before, round(share * gap.seconds, 2)) for gap in candidate.gaps)
+        if share * graces > _FEWEST_GRACES and is_hopeful(bench, replace(candidate, gaps=gaps)):
+            yield Proposal(replace(candidate, gaps=gaps), chance, tries=1, is_aside=True)
 
 
 def closing_in(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

@@ -23,6 +23,14 @@ TRIES_OF_THE_WHOLE = 8
 OWN_WORDS = "own_words"
 # Each replica takes each part in two of these, and the second time with other waits.
 _ROUNDS_OF_A_GUESS = 6
+_INPUTS_OF_A_SLOW_GUESS = 600
+
+
+def head_start(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
+    """Proposes the longest guess beside the shortest. If those miss, the search waits for it."""
+    longest = max(first_guesses(bench, whole), key=lambda each: len(each.inputs), default=None)
+    if longest and len(longest.inputs) > _INPUTS_OF_A_SLOW_GUESS:
+        yield Proposal(bench.candidates.overlapped(longest), tries=1, kind=guesses.__name__)
 
 
 def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
