@@ -64,9 +64,7 @@ def test_hits_with_different_causes_still_lead_to_one_of_them() -> None:
 
 
 @pytest.mark.parametrize(("wait_s", "turns"), [(4.0, 1), (32.0, 3)])
-def test_a_timers_wait_is_kept_alone_and_shortened_in_few_turns(
-    wait_s: float, turns: int
-) -> None:
+def test_a_timers_wait_is_kept_alone_and_shortened_in_few_turns(wait_s: float, turns: int) -> None:
     bug = Bug(40, (frozenset([2, 14]),), timer_s=3.0)
     search = having_hit(bug, [2, 14], gaps=(Gap(14, wait_s), Gap(END, 1.0)))
     assert turns_to_the_batch(search, bug, slots=24) <= turns

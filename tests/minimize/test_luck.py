@@ -64,7 +64,8 @@ def test_eight_misses_do_not_make_an_input_of_a_flaky_bug_needed(seed: int) -> N
 
 @pytest.mark.xfail(reason="too few replays tell", raises=AssertionError, strict=True)
 def test_the_result_of_a_rare_bug_has_no_needless_input() -> None:
-    assert "a needless input" not in flaws_of(89009)[1]
+    """A few searches in a hundred keep one, and any change to the search changes which."""
+    assert not any("a needless input" in flaws_of(seed)[1] for seed in range(89000, 89300))
 
 
 @dataclass(frozen=True)
