@@ -274,6 +274,7 @@ SUBJECTS: dict[str, Subject] = {
         "real", "tern/target.toml", "leaf-spine:8", 100_000, _TERN, prefix="TERN"
     ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
+    "frr": Subject("real", "frr/unguarded.toml", "leaf-spine:4", 20_000),
     "ovn": Subject("real", "ovn/target.toml", "none", 60_000),
     "ovsdb": Subject("real", "ovn/database.toml", "none", 20_000),
 }
