@@ -176,13 +176,13 @@ class Search:
         """Stops the shrinking while there is still time to certify what has been found.
 
         Half of the budget at most is set aside for that, unless a first result takes more. A long
-        trace makes a poor result, so where starts are dear it is not worth even that much.
+        trace makes a poor result, so one that is slow to replay is not worth even that much.
         """
         self._has_time_limit = True
         needed_s = min(self.time_to_wrap_up_s(slots), budget_s / 2)
         if self.ledger.best is None and (lead := self._bench.lead).hits:
             needed_s = max(needed_s, self._deadline.ample_batch_time_s(lead, slots))
-            if self._bench.effort.are_starts_dear and lead.events > FEW_INPUTS:
+            if (self._bench.effort.are_starts_dear or lead.repeats) and lead.events > FEW_INPUTS:
                 needed_s = min(needed_s, _SHARE_FOR_A_LONG_RESULT * budget_s)
         # Time may have been short only for a long trace, which the search has since cut down.
         spare_s = left_s - needed_s - 3 * self._bench.pacing.empty_cost_s
@@ -238,7 +238,7 @@ class Search:
         """Returns the verdicts of the batches that have ended.
 
         No replay may follow a verdict. So a pass waits for the trace's lone replays, and while its
-        rate is being measured.
+        rate is being measured, unless it is to be the first result of a search that goes on.
         """
         verdicts = [
             sealed
@@ -249,6 +249,8 @@ class Search:
         if not verdicts or self.is_wrapping_up or not lead.hits:
             return verdicts
         finalist = self._certifying.finalist(lead)
+        if self._wants_a_first_result and finalist is self._certifying.first_result(lead):
+            return verdicts
         awaited = self._certifying.tries_before_report(finalist) and finalist.as_result.identity()
         return [
             each for each in verdicts if (each.subsequence, each.verdict) != (awaited, "certified")
@@ -326,12 +328,14 @@ class Search:
             why = f"shorter traces could not be judged: {why_inconclusive(self._bench)}"
         return self._conclude(finalist, scheduler, self._why_wrap_up() or why)
 
+    @property
+    def _wants_a_first_result(self) -> bool:
+        """An early result puts the search's end off, so it is only for one with a time limit."""
+        return self.limits.is_local and self._has_time_limit
+
     def _first_result(self, lead: Trial, scheduler: ReplayScheduler) -> Trial | None:
-        """An early result puts the search's end off, so it is only for one with a time limit. With
-        many slots, as on a farm, the last questions take too few turns to be worth it.
-        """
-        is_wanted = self.limits.is_local and self._has_time_limit
-        first = self._certifying.first_result(lead) if is_wanted else None
+        """With many slots, as on a farm, the last questions take too few turns to be worth one."""
+        first = self._certifying.first_result(lead) if self._wants_a_first_result else None
         is_begun = first is not None and self._certifying.has_begun(first)
         return first if is_begun or not scheduler.is_wide else None
 
@@ -346,7 +350,7 @@ class Search:
             return [self._certifying.report(passed[0])]
         if trial is None:
             is_open = self.ledger.best is None and self._ask_for_a_log(lead, scheduler)
-            if self.ledger.best is None and self._left_s < math.inf:
+            if self._left_s < math.inf and (self.ledger.best is None or self._may_yet_be_short()):
                 return self._improve(lead, scheduler)
             return [] if is_open else self._finish(reason, lead)
         has_time = self._deadline.time_to_certify_s(trial, self._slots) <= self._left_s
@@ -363,6 +367,12 @@ class Search:
             trial, count = unseeded, 1
         scheduler.want(trial, count, "measurement", trial.as_result.repeat)
         return self._busy(MEASURING[0], lead)
+
+    def _may_yet_be_short(self) -> bool:
+        """Whether the result is long, and there is time to certify a short trace if one hits."""
+        outline, best = self.outline, self.ledger.best
+        is_long = best is not None and best.events > FEW_INPUTS
+        return is_long and self._left_s > 3 * outline.startup_s + outline.grace_s
 
     def _conclude(self, lead: Trial, scheduler: ReplayScheduler, why: str) -> list[Entry]:
         """Ends the search: asks for the five replays that certify the best trace, reports it if it
