@@ -97,3 +97,13 @@ def test_a_trace_that_misses_only_by_another_violation_is_not_repeated() -> None
     runs = [LocalRun(SlowBug(60, (cause,), **traits), seed, 64, limits) for seed in range(5)]
     results = [run.finish(jobs=4, budget_s=300).ledger.best for run in runs]
     assert {each.subsequence.repeat for each in results if each} == {1}
+
+
+def test_a_search_goes_on_shrinking_after_a_long_result_while_a_short_one_may_fit() -> None:
+    bug = SlowBug(60, (frozenset([3, 30, 59]),), orderings_of_each_input=1, **STACKS["etcd"])
+    run = Run(bug, 0, 4, Limits(topology=False, is_local=True))
+    search = run.until(lambda search: search.progress().lead_orderings)
+    search.wrap_up("its time ran out", left_s=200, slots=4)
+    best = run.until(lambda search: search.ledger.best).ledger.best
+    assert best and best.events > 12
+    assert search.plan(slots=4).start

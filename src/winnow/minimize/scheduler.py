@@ -28,6 +28,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.entries import ALONE, Started
+from winnow.minimize.evidence.repeating import FEWEST_ROUNDS
 from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, ROUNDS_AS_ONE_MISS, Trial
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
@@ -172,7 +173,7 @@ class ReplayScheduler:
         if trial.repeats and (trial.hits or keep_log):
             rounds = trial.rounds
         elif trial.repeats:
-            rounds = max(rounds, 2, self._bench.most_rounds(candidate))
+            rounds = max(rounds, 2, self._bench.rounds_of_a_question(candidate, FEWEST_ROUNDS))
         elif rounds > 1 and self._bench.all_rounds.trial(candidate).verdict:
             rounds = 1
         # If nothing is ever certified, the log of a hit is all that there is to show.
@@ -253,7 +254,7 @@ class ReplayScheduler:
         replays that miss. One that has hit in a later round must show what it does in a first.
         """
         if trial.repeats:
-            return self._bench.most_rounds(trial.subsequence)
+            return self._bench.rounds_of_a_question(trial.subsequence, FEWEST_ROUNDS)
         if trial.later_hits or misses <= 1 or not self._acceptance.is_shaky:
             return 1
         most = self._bench.rounds_of_a_question(trial.subsequence)

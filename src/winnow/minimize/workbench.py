@@ -254,11 +254,12 @@ class Workbench:
             return 1
         return count if can_repeat(self.candidates.lines_of(candidate).values()) else 1
 
-    def rounds_of_a_question(self, candidate: Subsequence) -> int:
+    def rounds_of_a_question(self, candidate: Subsequence, least: int = 1) -> int:
         """The same, for a replay that may as well start afresh if rounds are slow."""
         most = self.most_rounds(candidate)
-        is_dear = self.effort.are_starts_dear
-        return min(most, self._round_costs.worth_a_start(candidate)) if is_dear else most
+        if not self.effort.are_starts_dear:
+            return most
+        return min(most, max(least, self._round_costs.worth_a_start(candidate)))
 
     def groups_of(self, lead: Trial) -> InputGroups:
         is_noisy = bool(self.acceptance.helpers) or self.acceptance.rate < DEPENDABLE.bad

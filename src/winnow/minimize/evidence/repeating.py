@@ -18,7 +18,7 @@ from winnow.trace.scenarios.rounds import VARIANTS
 # Rounds that the bug's rate does not call for may wait for this long in all.
 _AFFORDABLE_S = 180.0
 _CHANCE_OF_MORE_ROUNDS = 0.04
-_FEWEST_ROUNDS = 3  # each of three replicas has its turn
+FEWEST_ROUNDS = 3  # each of three replicas has its turn
 _STEPS_OF_AN_ENDING = 3  # to judge a round and undo it takes about as long as so many inputs
 
 
@@ -38,7 +38,7 @@ def rounds_of_a_result(first_rounds: Evidence, candidate: Subsequence) -> int:
     rate = sum(each.hits for each in kin) / tries
     rate -= math.sqrt(rate * (1 - rate) / tries)
     affordable, needed = int(_AFFORDABLE_S / trial.waits_s), math.ceil(rounds_to_hit(rate))
-    return min(max(affordable, needed, _FEWEST_ROUNDS), VARIANTS)
+    return min(max(affordable, needed, FEWEST_ROUNDS), VARIANTS)
 
 
 class RoundCosts:

@@ -57,7 +57,9 @@ def follow_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         shorter = (each for each in bench.all_rounds.leads if each.size.inputs < lead.size.inputs)
         for each in islice(shorter, 1):
             candidate = each.subsequence
-            if each.inputs < lead.inputs and lead.size.inputs <= FEW_INPUTS:
+            # Where starts are dear, waits that one lucky hit brings in would never go again.
+            is_short = lead.size.inputs <= FEW_INPUTS and not bench.effort.are_starts_dear
+            if each.inputs < lead.inputs and is_short:
                 paced = cut_of(bench, bench.anchor, [*candidate.inputs, TIME])
                 patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
                 yield Proposal(patient, chance=0.3, tries=FEW_TRIES)
