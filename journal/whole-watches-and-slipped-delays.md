@@ -62,3 +62,14 @@ Each is one run, on four cores of a busy machine.
 | That of `lost-update`, a narrow race with 293 delays | fixed in 294 s |
 
 The other 17 true fixes were not checked. A narrow race now takes up to four times the replays that it did.
+
+| Osprey's `late-watch`, with a `grace` of 60 s and a result of four inputs | Seconds |
+|---|---|
+| The unchanged build is still there | 42, which is one replay beside three others |
+| **The true fix** | **no verdict at the limit of 930,** after 112 of at least 154 replays and 3,150 s of CPU |
+
+Its first 107 replays took about 900 s, and 47 more were then asked for, as slipped delays are. Nearly half of the CPU was the kernel's, and tests shared the cores for about three minutes.
+
+This is not the result that took 343 s, and the old code was not run on it, so the two do not show what the change costs. A fresh result of that bug, `inherited-key`, repeated 18 rounds, and was not timed. The Action was not run again. It took 12 minutes 30 s, and can only have become slower.
+
+No saving was found that costs no truth. A replay took 28 s of CPU, and three minutes on four cores allow 5 s for each of 154, which is the start alone. Only fewer delays, or a start that is shared without changing the controller's age, could meet the aim.
