@@ -92,7 +92,9 @@ static bool serve_threads(int descriptor, int64_t now, int64_t until_ns)
     if (watched[0].revents) {
         struct signalfd_siginfo first = {0};
         (void)!read(stops, &first, sizeof first);
-        bool may_wait = first.ssi_pid && serve_one(first.ssi_pid) && thread_count > CROWD_THREADS;
+        if (first.ssi_pid)
+            serve_one(first.ssi_pid); /* the latest sweep may have served it already */
+        bool may_wait = thread_count > CROWD_THREADS;
         sweep_at_ns = may_wait ? earlier(sweep_at_ns, real_ns(CLOCK_MONOTONIC) + SWEEP_WITHIN_NS) : 0;
         rounds_of_stops++;
     }
