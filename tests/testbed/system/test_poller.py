@@ -1,5 +1,6 @@
 """Long iterations, with a clock that the test moves, and writes to many sockets."""
 
+import multiprocessing
 import os
 import socket
 import time
@@ -91,7 +92,7 @@ def crowd(
     request: pytest.FixtureRequest, bench: Bench, monkeypatch: pytest.MonkeyPatch
 ) -> list[tuple[Wire, socket.socket]]:
     if request.param != "in one call":
-        monkeypatch.setattr(sending, "_queue_of", lambda _pid: None)
+        monkeypatch.setattr(sending, "_own_queue", lambda: None)
     return [bench.wire(lambda _: None) for _ in range(_MANY)]
 
 
@@ -143,7 +144,7 @@ def test_a_full_socket_among_many_gets_all_its_bytes_in_order(
 def test_many_sockets_are_written_without_a_call_for_each(
     bench: Bench, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    if not sending._queue_of(os.getpid()):
+    if not sending._own_queue():
         pytest.skip("this system refuses io_submit")
     crowd = [bench.wire(lambda _: None) for _ in range(_MANY)]
     for wire, _ in crowd:
@@ -151,3 +152,18 @@ def test_many_sockets_are_written_without_a_call_for_each(
     monkeypatch.setattr(Wire, "flush", lambda _: pytest.fail("one was written by itself"))
     bench.poller.flush()
     assert {far.recv(4096) for _, far in crowd} == {b"report"}
+
+
+def test_a_forked_child_writes_to_many_sockets_too(
+    bench: Bench, crowd: list[tuple[Wire, socket.socket]]
+) -> None:
+    def write_to_all() -> None:
+        for wire, _ in crowd:
+            wire.write(b"x")
+        bench.poller.flush()
+
+    write_to_all()
+    child = multiprocessing.get_context("fork").Process(target=write_to_all)
+    child.start()
+    child.join()
+    assert {far.recv(4096) for _, far in crowd} == {b"xx"}

@@ -72,9 +72,9 @@ class _Queue:
 
 
 @cache
-def _queue_of(_pid: int) -> _Queue | None:
-    """A forked child has none of its parent's. It is tried out first, since a system that does not
-    do this for sockets would make every connection seem broken.
+def _own_queue() -> _Queue | None:
+    """It is tried out first, since a system that does not do this for sockets would make every
+    connection seem broken.
     """
     near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     with near, far, suppress(OSError, KeyError):
@@ -84,6 +84,9 @@ def _queue_of(_pid: int) -> _Queue | None:
     return None
 
 
+os.register_at_fork(after_in_child=_own_queue.cache_clear)  # the kernel gives a child no queue
+
+
 def write_together(descriptors: Sequence[int], contents: Sequence[bytearray]) -> list[int]:
     """Writes to up to `MOST_AT_ONCE` non-blocking sockets, in their order. It gives for each how
     many bytes went, or else minus the error's number.
@@ -91,5 +94,5 @@ def write_together(descriptors: Sequence[int], contents: Sequence[bytearray]) ->
     The list ends early where the kernel has taken no more requests, and is empty on a system that
     lacks the call. The other sockets have then not been written to.
     """
-    queue = _queue_of(os.getpid())
+    queue = _own_queue()
     return queue.write(descriptors, contents) if queue else []
