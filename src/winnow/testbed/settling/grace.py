@@ -111,10 +111,14 @@ class GraceClock:
         return testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - excused_s
 
     def _add_starvation(self) -> None:
-        own = [os.getpid(), *self._testbed.clock.pids]
-        probes = [each.process.probe for each in self._testbed.supervisor.members if each.process]
-        pids = [*own, *(pid for probe in probes for pid in probe.descendants())]
-        before, self._waits = self._waits, cpu_waits_s([*own, *probes])
+        pids, poller = [os.getpid(), *self._testbed.clock.pids], self._testbed.poller
+        before, self._waits = self._waits, cpu_waits_s(pids)
+        for process in filter(None, (each.process for each in self._testbed.supervisor.members)):
+            # With a thread for each switch, these take so long that heartbeats must pass between.
+            pids += process.probe.descendants()
+            poller.keep_up()
+            self._waits |= process.probe.cpu_waits_s()
+            poller.keep_up()
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
         # A look comes late if Winnow itself had no core, and the others may have waited as long.
         looked_s, self._looked_s = self._looked_s, self._unfrozen_s()
