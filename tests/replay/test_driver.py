@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -21,6 +22,7 @@ from winnow.minimize.certificate import audit_log
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
+from winnow.testbed.pacing.overload import OverloadRelief
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, Settle
@@ -252,8 +254,11 @@ def test_an_overlapped_replay_hits_only_once_its_layers_are_in(tmp_path: Path) -
     whole = Subsequence(replayer.planner.numbers, overlaps=True)
 
     assert any(cue.is_moved for cue in replayer.planner.plan(whole).cues)
-    hit = unspoilt(replayer, whole, log)
+    may_slow: list[bool] = []
+    with patch.object(OverloadRelief, "look", lambda it, *_: may_slow.append(it.is_amid_layers)):
+        hit = unspoilt(replayer, whole, log)
     assert hit.outcome == "reproduced"
+    assert [each for each, _ in groupby(may_slow)][-3:] == [False, True, False]
     audit_log(trace, whole, hit, log.read_bytes())
 
     plan = replayer.planner.plan(whole)

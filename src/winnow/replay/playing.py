@@ -133,6 +133,8 @@ class ReplayPlayer(Player):
                     recording.rewrite(position, replace(record, input_number=number))
 
     def _wait_for(self, cue: Cue) -> None:
+        if cue.number is not None:
+            self._testbed.relief.is_amid_layers = cue.is_moved
         self._began_to_wait_s = self._testbed.now_s
         if cue.is_last and self._plan.ending_real_s:
             self._wait_for_the_end(cue, self._testbed.poller.real_s + self._plan.ending_real_s)

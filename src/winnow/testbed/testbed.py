@@ -71,7 +71,7 @@ class Testbed(Deployment):
         self.health = HealthWatch(self)
         self.referee = Referee(self)
         self.steering = ClockSteering(self, self.health)
-        self._relief = OverloadRelief(self)
+        self.relief = OverloadRelief(self)
 
     @property
     def moment(self) -> Moment:
@@ -138,7 +138,7 @@ class Testbed(Deployment):
         self.policy.tick(self.moment)
         if self.policy.orders.timers or self.clock.speeds:
             self.steering.set_speeds(self.is_still)
-        self._relief.look(self.is_still, self._asleep_at_s)
+        self.relief.look(self.is_still, self._asleep_at_s)
 
     def _take_turn(self, turns: Turns) -> None:
         """Delivers what is due in a steered run. Once nothing is left, it starts the processes that

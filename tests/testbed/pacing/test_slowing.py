@@ -50,6 +50,13 @@ def test_the_work_that_an_input_brings_keeps_its_pace_so_that_a_timeout_fires(la
     assert speed_after(large, 0.5) == 1
 
 
+def test_the_work_of_inputs_that_were_moved_to_go_in_together_is_slowed(large: Any) -> None:
+    relief, large.poller.now_s, large.poller.is_starting_up = OverloadRelief(large), 10.5, False
+    relief.is_amid_layers = True
+    relief.look(is_still=False, asleep_at_s=10)
+    assert large.clock.speed == SLOW_SPEED
+
+
 def test_a_timeout_under_load_comes_back_in_a_searchs_replay(tmp_path: Path) -> None:
     code = """
         import time

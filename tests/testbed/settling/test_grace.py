@@ -8,13 +8,15 @@ from typing import Any
 import pytest
 
 from winnow.testbed.settling.grace import GraceClock
+from winnow.testbed.system.idleness import IdleProbe
 from winnow.testbed.system.poller import Poller
 
 
-class _CrowdedProbe:
+class _CrowdedProbe(IdleProbe):
     """Takes a tenth of a second for each look at its threads."""
 
-    now_s = 0.0
+    def __init__(self) -> None:
+        self.now_s = 0.0
 
     def descendants(self) -> list[int]:
         self.now_s += 0.1

@@ -1,4 +1,4 @@
-"""Slows every clock while the start of a large network keeps the controller busy for long.
+"""Slows every clock while a start, or a flood of inputs, keeps the controller busy for long.
 
 A real controller has a machine for each replica, and its switches have processors of their own.
 Here they may all share one core. Say that setting up 400 switches then takes 5 s, and that the
@@ -11,8 +11,10 @@ controller that is a faster processor. Shorter spells of work, in which its race
 their pace.
 
 It changes what a controller's timeouts see, so only a search's replays use it, and none of those
-that certify a result. It ends with the first input, since the bug may be a timeout under the load
-that an input brings. journal/what-a-replay-costs-at-400-switches.md has the figures.
+that certify a result. The bug may be a timeout under the load that an input brings. So it is only
+for the start of a large network, and for the layers in which hundreds of far inputs go in at once
+(replay/derive/overlap.py), after whose miss a search plays the recorded order.
+journal/what-a-replay-costs-at-400-switches.md and the-last-costs-of-a-replay.md have the figures.
 """
 
 from winnow.testbed.deployment import Deployment
@@ -26,6 +28,7 @@ class OverloadRelief:
         self._deployment = deployment
         is_large = len(deployment.topology.switches) >= _MANY_SWITCHES
         self._is_on = is_large and deployment.options.slows_when_overloaded
+        self.is_amid_layers = False  # the latest input was moved out of its recorded burst
 
     def look(self, is_still: bool, asleep_at_s: float) -> None:
         """A controller that spins can count as still, though it was last asleep long ago."""
@@ -33,7 +36,8 @@ class OverloadRelief:
             return
         deployment, poller = self._deployment, self._deployment.poller
         # A controller that never rests must not be waited for eight times as long.
-        longest_s = 2 * deployment.target.check.grace_s if poller.is_starting_up else 0.0
+        may_slow = poller.is_starting_up or self.is_amid_layers
+        longest_s = 2 * deployment.target.check.grace_s if may_slow else 0.0
         is_overloaded = not is_still and _LONG_SPELL_S <= poller.now_s - asleep_at_s < longest_s
         is_steered = deployment.policy.orders.timers or deployment.clock.speeds
         deployment.clock.set_common_speed(SLOW_SPEED if is_overloaded and not is_steered else 1)

@@ -117,7 +117,7 @@ class GraceClock:
             # With a thread for each switch, these take so long that heartbeats must pass between.
             pids += process.probe.descendants()
             poller.keep_up()
-            self._waits |= process.probe.cpu_waits_s()
+            self._waits |= cpu_waits_s([process.probe])
             poller.keep_up()
         waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
         # A look comes late if Winnow itself had no core, and the others may have waited as long.
