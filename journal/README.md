@@ -25,6 +25,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [A leaner Python in replays and fuzzing](leaner-python.md)
 - [A quicker replay of a whole long trace](overlapping-bursts.md)
 - [What a replay costs at 400 switches](what-a-replay-costs-at-400-switches.md)
+- [The last costs of a replay](the-last-costs-of-a-replay.md)
 - [Knowing when a black box has finished](knowing-when-it-is-done.md)
 - [When "no violation" means nothing](runs-with-no-verdict.md)
 - [One outcome for every run](one-outcome.md)
