@@ -153,14 +153,13 @@ static bool skip(int64_t next_ns, int64_t until_ns)
 }
 
 /* Clocks may be slowed only where time may be skipped. This skips a nanosecond, so that the run
- * counts as one with a false clock from now on. */
+ * counts as one with a false clock from now on. No file's time is mended for so little. */
 static bool leave_real_time(void)
 {
     if (needed_real_time || *why_not_skipping)
         return false;
-    if (!*lead_ns && mark_file_time())
-        skip(0, 0);
-    return *lead_ns;
+    *lead_ns = *lead_ns ?: 1;
+    return true;
 }
 
 /* Winnow's wait. It ends early if Winnow has something to read, or a port that it may want to call
