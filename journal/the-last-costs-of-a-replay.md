@@ -11,8 +11,8 @@ One overlapped replay of Kestrel's `crowded-bucket` (seed 11) at `e5950e67` took
 
 | | In its own code | In the kernel |
 |---|---|---|
-| The controller | 31% | 13%, a third of which is its stops |
-| Winnow's Python | 31% | 11%, half of which is `send` |
+| The controller | 31% | 13%, a quarter of which is its stops |
+| Winnow's Python | 31% | 11%, over a third of which is `send` |
 | The timekeeper | 2% | 11% |
 
 So **the controller alone needs 8 to 9 s, and the aim leaves Winnow nothing.** The same holds for fuzzing, where the controller takes 60 to 70 µs of an event.
@@ -20,7 +20,18 @@ The kernel's part is mostly not TCP. It is 255,000 switches between processes, w
 
 ## The figures
 
-FIGURES
+`bench.long_replay --ways overlapped` and `bench.own_cpu`, with `83eef1a7` and the new build in turns. The seeds, 9141 to 9160, were not used in tuning, but for one far trace of five. Only the rows with a star have the slowed layers, and none has the last form of the change to `stat`.
+
+| CPU, in each run | Before | After | Hits, before and after |
+|---|---|---|---|
+| Four whole traces of Kestrel: the mean, in seconds | 18.1, 15.2, 17.2 | 16.5, 14.9, 15.4 | 11 and 12 of 12 |
+| A whole trace of Heron on 400 switches, s * | 24.3, 53.1, 18.6 | 19.3, 16.3, 24.3 | 3 and 3 of 3 |
+| Three inputs on 400 switches, ms | 1,875, 1,940, 1,983 | 1,840, 2,018, 1,752 | 18 and 18 of 18 |
+| A small replay, ms | 838, 682, 697 | 821, 770, 783 | 30 and 30 of 30 |
+| Fuzzing Kestrel on 400 switches, µs an event | 166, 146, 139 | 149, 154, 157 | |
+| Twelve failures that the old build's fuzzer found in Kestrel and Heron, replayed three times, s in all | 154 | 151 | 32 and 35 of 36 |
+
+The small replay seems dearer in two runs of three, but so does its controller, and Winnow's share of it is 43% in all six.
 
 ## What each change gains by itself
 
@@ -30,9 +41,9 @@ These are of seed 11, which was used in tuning.
 |---|---|
 | **Sixteen or more sockets are written in one system call** (`system/sending.py`) | The controller's timed waits went from 30,100 to 20,800, and Winnow's preemptions from 20,700 to 11,900. A replay of the last 500 inputs cost 6.9, 6.6 and 6.6 s before, and 6.2, 5.7 and 5.8 after. Nothing for a start, and nothing that we could measure for Heron on 400 switches: 27.6 s before and 29.2 after, in ten runs each that ranged from 17 to 41 |
 | **The clocks are slowed in the layers of an overlapped replay,** as they are in a start | Heron on 400 switches, two traces (one of a fresh seed), ten runs each in turns: 27.3 s (21.6 to 34.9) before, and 22.7 (15.8 to 32.8) after, with a quarter fewer switches between processes. All twenty hit. Nothing for Kestrel |
-| A file that is older than the first skip *by any margin* is looked at with no stop | The margin had been up to 2 s, which took in the run's own copy of the target. So each restart stopped at every `stat`: 10,500 of a replay's 59,000 stops. It was not timed alone |
+| A file that is older than the first skip *by any margin* is looked at with no stop | The margin had been up to 2 s, which took in the run's own copy of the target. So each restart stopped twice at every `stat`. A first form passed its test and spared none of those stops, since a slowed start skips a nanosecond before the files are first read. With that mended, 5,200 such calls became 1,200, and 57,000 stops 50,000. It was not timed alone |
 | A dead main thread is seen by one `readlink`, and not by reading all of a process's mappings | That was 7% of Winnow's Python with Heron on 16 switches, and 2% with Kestrel |
-| Only new objects are collected in a run, after 10,000 of them | Collections of young objects were 4% of Winnow's Python, and are under 2% |
+| Only new objects are collected in a run, after 10,000 of them | Collections of young objects had been 4% of Winnow's Python. It was not timed alone |
 | No sweep at once for a stop that the last sweep has served | 4,100 of 17,900 fruitless sweeps with 1,200 threads, at 58 µs each |
 
 [Slowing the layers had lost twice before](what-a-replay-costs-at-400-switches.md#the-whole-replay), on Kestrel and in one run of Heron. It pays only where a controller falls behind its own polls, and that is what makes a slow job slow.
@@ -50,7 +61,7 @@ Two of the first five replays of Heron with the single call had no hit, one of t
 | Moving the bytes natively | Built as the single call above. The gain comes from the switches that it spares, and not from the Python that it spares, so it needed no C. Reading and framing together are 1% of a replay |
 | `SCHED_BATCH` for the controller, the timekeeper and Winnow | The last 500 inputs: 5.4, 5.9 and 5.4 s, against 5.8 with the single call. It changes how the controller's own threads race. For Winnow and the timekeeper alone it added nothing |
 | Huge pages for Winnow's heap, through a native allocator | Python took 0.61 of the others' time, against 0.62 to 0.65, in three runs each. That is 2% of a replay |
-| Sweeps that wait a microsecond for each thread | The timekeeper took 0.85 and 0.88 of Heron's time, against 0.75 twice |
+| Sweeps that wait a microsecond for each thread | The timekeeper took 0.86 and 0.89 of Heron's time, against 0.76 twice |
 
 ## One start for many trials
 
@@ -62,9 +73,9 @@ A search's last pass plays a short trace without each of its inputs. `bench.alte
 | Kestrel, `damping-expiry` | 18 | 0.82; 0.50 | 5 false hits |
 | Kestrel, `leaked-grant` | 12 | 0.64; 0.40 | 1 false hit |
 | Gannet, `orphan-node` | 10 | 7.9; 5.1 | none |
-SHARED
+| Gannet, `unsent-delete` | 14 | 9.3; 8.4 | 2, but its cold trials vary too |
 
-**It saves a third, and on Kestrel one trial in five ends wrongly.** The cold trials ended alike every time. A controller remembers: a link's earlier flaps count towards its damping, so a trial hits without an input that the bug needs.
+**It saves a tenth to a third of a JVM's trials, and more of Kestrel's, of which one in five then ends wrongly.** Kestrel's cold trials ended alike every time. A controller remembers: a link's earlier flaps count towards its damping, so a trial hits without an input that the bug needs.
 A false hit could be checked cold, which uses the saving up, but a lost hit would leave needless inputs in a result. And each hit ends the controller, so the better a search guesses, the less it shares. **It is not built.** One candidate's [rounds](own-words-and-rounds.md) do share a start, since they count as one scenario.
 A checkpoint of the started processes would have no such memory. That was not tried: CRIU needs `ptrace`, which the timekeeper holds, and rights that Winnow does without.
 
@@ -86,7 +97,7 @@ Seconds on one core. The small trace is a result of `lost-update`, timed twice. 
 
 | | Small | Two million events |
 |---|---|---|
-| `fuzz` | 3.1 and 3.8, for 5,000 events on 16 switches | BIGFUZZ |
+| `fuzz` | 3.1 and 3.8, for 5,000 events on 16 switches | 307, in 0.13 GB, on 400 switches |
 | `replay` | 1.4 and 1.6 | 414, in 1.8 GB, under a profiler. It hit |
 | `show` | 0.5 | 3.2 and 4.5, in 0.8 GB |
 | `report` | 1.0 and 1.1 | 8.3 |
