@@ -46,7 +46,7 @@ def shift_length_s(elapsed_s: float, workers: int) -> float:
 
 
 def fuzzing_share(
-    has_new_failures: bool,
+    awaited: int,
     searched: float,
     elapsed: float,
     spent_s: float,
@@ -54,18 +54,25 @@ def fuzzing_share(
 ) -> float:
     """The share of the workers that goes on fuzzing, however many failures wait to be minimized.
 
-    A failure that may be a new bug, or that would sort others, should not wait. So minimizing may
-    then take half of the workers, until it has used up its allowance. `searched` is the part of the
-    whole night's worker time that minimizing has had, `elapsed` is the part of the night that is
-    over, and `spent_s` is all workers' time so far.
+    A failure that may be a new bug, or that would sort others, should not wait. While such
+    searches are `awaited`, minimizing may take half of the workers, until it has used up its
+    allowance. `searched` is the part of the whole night's worker time that minimizing has had,
+    `elapsed` is the part of the night that is over, and `spent_s` is all workers' time so far.
     """
     allowance = _FIRST_ALLOWANCE + (_LAST_ALLOWANCE - _FIRST_ALLOWANCE) * elapsed
-    if not has_new_failures:
+    if not awaited:
         return _USUAL_FUZZING_SHARE
     if searched * spent_s < _FIRST_SEARCHES_WORKER_S * elapsed:
-        # The scheduler rounds a share up, which would give fuzzing two workers of four.
-        workers = max(round(spent_s / max(elapsed_s, 1)), 1)
-        whole = math.floor(_SHARE_BESIDE_THE_FIRST_SEARCHES * workers)
-        return whole / workers or _SHARE_BESIDE_THE_FIRST_SEARCHES
+        return _beside_the_first_searches(awaited, max(round(spent_s / max(elapsed_s, 1)), 1))
     is_allowed = searched < allowance or elapsed_s < _FIRST_MINUTES_S
     return _LEAST_FUZZING_SHARE if is_allowed else _USUAL_FUZZING_SHARE
+
+
+def _beside_the_first_searches(searches: int, workers: int) -> float:
+    """Each search takes one worker from the fuzzing. With more it would make replays that prove
+    needless, while other bugs have yet to be found.
+
+    The least share is in whole workers, since the scheduler would round it up to two of four.
+    """
+    least = math.floor(_SHARE_BESIDE_THE_FIRST_SEARCHES * workers) / workers
+    return max(_USUAL_FUZZING_SHARE - searches / workers, least or _SHARE_BESIDE_THE_FIRST_SEARCHES)

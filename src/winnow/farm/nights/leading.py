@@ -450,9 +450,9 @@ class Nights:
             searched = sum(self._searches_s[night_id].values()) / (length_s * its_workers)
             elapsed = (self._storage.ledger.unix_s() - job.submitted_unix_s) / length_s
             sorter = self._triage.of(job.team).sorter
-            has_new = any(map(sorter.is_waited_for, failures))
+            awaited = sum(map(sorter.is_waited_for, failures))
             elapsed_s = elapsed * length_s
-            shares.append(fuzzing_share(has_new, searched, elapsed, elapsed_s * workers, elapsed_s))
+            shares.append(fuzzing_share(awaited, searched, elapsed, elapsed_s * workers, elapsed_s))
             shares.append(1 - 1 / max(workers, 2))  # a small farm leaves searches a whole worker
         return min(shares, default=0.0)
 
