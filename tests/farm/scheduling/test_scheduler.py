@@ -3,6 +3,7 @@ from itertools import permutations
 
 import pytest
 
+from winnow.farm.dispatch.urgency import Urgency
 from winnow.farm.model.jobs import CAMPAIGNS, Lane
 from winnow.farm.scheduling.claims import Bulletin, Claim, HeadCount, Pick
 from winnow.farm.scheduling.scheduler import Scheduler
@@ -155,3 +156,12 @@ def test_no_task_is_stopped_on_a_worker_that_the_starving_job_may_not_use() -> N
     scheduler.reckon(HeadCount(workers=2), now_s=0)
     starving.urgent = 1
     assert scheduler.barred_by_all() == starving.barred
+
+
+def test_a_night_whose_one_worker_is_at_another_coordinator_stops_no_replay_for_a_second() -> None:
+    scheduler = _scheduler(4, ("search", "a", 2, 2), ("next", "b", 1, 3), ("fuzz", CAMPAIGNS, 0, 3))
+    scheduler.own["search"].lane = scheduler.own["next"].lane = "front"
+    scheduler.own["fuzz"].urgent, scheduler.night_share = 1, 0.25
+    scheduler.hear(Bulletin("other", HeadCount(0), [Claim("its", "other", CAMPAIGNS, 1, 2)]), 0.0)
+    Urgency(scheduler).reckon(HeadCount(4), {}, now_s=0.1)
+    assert scheduler.victims(0.1) == []

@@ -62,7 +62,9 @@ class Urgency:
                 # Only for whole tasks, or those that are due less would stop each other in turn.
                 due = int(claim.share // claim.cores) * claim.cores
                 claim.urgent = max(claim.urgent, min(claim.waiting, due - claim.running))
-            if claim.urgent and claim.share:
+            # A night's share may have gone to its claim at another coordinator. No worker would
+            # then come to this one, however many tasks were stopped for it.
+            if claim.urgent and (claim.share or is_campaign):
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
             if claim.is_resuming and claim.waiting:
                 interrupted_s = held_jobs[claim.key].interrupted_s
