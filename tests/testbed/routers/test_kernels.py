@@ -11,6 +11,7 @@ from winnow import api
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
+from winnow.testbed.routers.testbed import MPLS_SETTINGS
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.scenario import load_scenario
@@ -420,6 +421,14 @@ def test_a_bridge_that_waits_for_the_kernels_stp_is_not_blamed_in_skipped_time(
     )
     with pytest.raises(ControllerError, match="runs STP or LACP"):
         run(tmp_path, TARGET % (script, REACH), {"do": "settle"})
+
+
+@pytest.mark.skipif(MPLS_SETTINGS.exists(), reason="this kernel has MPLS")
+def test_routers_that_speak_ldp_are_not_blamed_on_a_kernel_without_mpls(tmp_path: Path) -> None:
+    code = "from socket import *; socket(type=SOCK_DGRAM).sendto(b'x', ('100.64.1.3', 646))"
+    lines = shell(1, f'{sys.executable} -c "{code}"'), shell(2, "ip route del default")
+    with pytest.raises(ControllerError, match="cannot switch labels"):
+        run(tmp_path, TARGET % (ROUTE, REACH), *lines)
 
 
 def test_a_loop_through_a_tunnel_is_a_loop(tmp_path: Path) -> None:

@@ -49,6 +49,11 @@ _UNREAD_ROUTES = (
     "That may be only because {0.name} has other routes than Winnow has read, from `{0.unread}` "
     "(set them with `ip` or `route` under its `exec`, or give it the label `gateway`)"
 )
+MPLS_SETTINGS = Path("/proc/sys/net/mpls")
+_NO_MPLS = (
+    "That may be only because the routers speak LDP, and this machine's kernel cannot switch "
+    "labels (run `modprobe -a mpls_router mpls_iptunnel`)"
+)
 _TIMED = (
     "That may be only because the kernel of router {} runs STP or LACP, whose timers are not "
     "skipped (use --real-time)"
@@ -294,6 +299,8 @@ class RouterTestbed(Testbed):
         timed = next((number for number, it in self._kernels.items() if it.has_timers), None)
         if timed and self.poller.skipped_s and not self._crashed:
             raise ControllerError(f"{failure}. {_TIMED.format(timed)}", Reason.UNCONFIRMED)
+        if not self._crashed and self.wiring.has_seen_ldp and not MPLS_SETTINGS.exists():
+            raise ControllerError(f"{failure}. {_NO_MPLS}", Reason.UNCONFIRMED)
         if not self._crashed and (host := self._probes.doubted_host):
             raise ControllerError(f"{failure}. {_UNREAD_ROUTES.format(host)}", Reason.UNCONFIRMED)
         if not self._crashed and (

@@ -42,7 +42,7 @@ from winnow.trace.targets.routers import LINK_STATE_CHANNELS
 
 _SIGNATURE_OPTIONS = (19, 29)  # TCP-MD5 and TCP-AO
 _LONGEST_DELAY_OF_AN_ACK_S = 0.5  # RFC 1122, 4.2.3.2
-_UDP_HEADER_BYTES = 8
+_UDP_HEADER_BYTES, _LDP_PORT = 8, 646
 _TO_ANNOUNCE_A_LINK_S = 6.0  # OSPF lets a router renew its advertisement every 5 s
 _MOST_LANES = 4096  # a process may send each datagram from a new socket
 
@@ -83,6 +83,7 @@ class RouterWiring(ProcessWiring):
         self._in_need: dict[Stream, float] = {}  # and from when
         self._lanes: dict[tuple[object, ...], _Lane] = {}  # the one used longest ago comes first
         self._unrecorded = ""
+        self.has_seen_ldp = False
         # The latest data that a router has sent on a connection which passes untouched, and when.
         self._unacknowledged: dict[tuple[int, Sockets], tuple[Packet, float]] = {}
         self._alive: set[ProcessId] = set()
@@ -116,6 +117,7 @@ class RouterWiring(ProcessWiring):
 
     def _take_datagram(self, place: Place, frame: bytes, packet: Packet, neighbour: int) -> None:
         source_port, port = packet.ports
+        self.has_seen_ldp |= port == _LDP_PORT
         name = self._names.get(port) or self._names.get(source_port)
         if not (name and packet.source in self._own(place[0])):
             return self._cables.cross(place, frame)
