@@ -62,6 +62,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Faults by their part](faults-by-their-part.md)
 - [What an accident leaves in the store](mishaps-in-the-store.md)
 - [Measuring searches on real stacks, and the cause of each miss](real-stacks-measured.md)
+- [Five minutes on four cores](five-minutes-on-four-cores.md)
 - [gRPC messages](grpc-messages.md)
 - [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [A night belongs to the farm](a-night-belongs-to-the-farm.md)

@@ -61,4 +61,4 @@ A strong fault that forces both mishaps was not built. It would pass the rule wh
 ## Longer outages
 
 A fault that has to span a timer was repeated, and never made longer. Once a lead has missed, its outages and holds are now tried at 2, 4, 8 and 16 times their length, as remedies (`passes/steadying.py`). Of those that do well, the shortest is the simplest.
-On a planted bug that comes one time in three, and always with an outage of 1.5 s, 24 of 24 searches ended with an outage of 2 s and no repeat. **It has not been tried on a real controller.** The outages that a strong fault adds keep their length.
+On a planted bug that comes one time in three, and always with an outage of 1.5 s, 24 of 24 searches ended with an outage of 2 s and no repeat. It was later [tried on a real process](five-minutes-on-four-cores.md#longer-outages). The outages that a strong fault adds keep their length.

@@ -114,7 +114,9 @@ Two searches of three replicas (seeds 7001 and 7002, four cores of a busy machin
 A replay in real time takes 148 s. Two start at once, and the next two only when those are thought to sleep, which is three times a skipping replay's length later, or about 50 s. So the fifth ends after the limit.
 Those replays use 20 s of CPU in all, so they could start much closer together (`minimize/local/sleepers.py`). That was not tried. OVSDB and FRR were not searched.
 
-## What stands in the way now
+## What stood in the way
+
+[The next entry](five-minutes-on-four-cores.md) takes up the first and the third of these.
 
 - A search whose strong faults all miss makes only 15 to 45 replays. Its guesses play six rounds each, which took 20 to 40 s on Osprey, where a start takes 3. Rounds should be limited by their seconds.
 - A stale key of another family is refused, though it is mostly the same bug. Nothing in the calls tells that from a second cache with a bug of its own.

@@ -204,8 +204,9 @@ class Certifying:
         """
         trials = (*self._bench.first_rounds.with_batches, *self._bench.all_rounds.with_batches)
         for each in () if self._ledger.best or self.unreported() else trials:
-            is_started = not (each.verdict or self._standing_of(each).batch_places)
-            if is_started and self.lone_replays(each).beside:
+            standing = self._standing_of(each)
+            is_started = standing.has_crowded_batch and not standing.batch_places
+            if is_started and not each.verdict and self.owes_lone_replays(standing):
                 return self.ask_for_batch(each, scheduler)
         return None
 
