@@ -35,4 +35,36 @@ That is 1.22 times, so the rules of scheduling are within the target of 1.25. **
 
 **It is not level.** It rose by 1.0 MB in each of the eight hours, or 2.5 kB a job. 94% of that is the catalog, which keeps every job's latest record in memory, and most of the rest is the list of each bug's failures. Nothing of note grew with replays, workers or time. The simulation has no archiver, no nights and no HTTP, and counts objects and not the process's size.
 
-So 100,000 jobs would take 250 MB in each of a coordinator's processes. The cure is to leave ended jobs in the checkpoint's blobs and fetch them on demand, which was not built.
+So 100,000 jobs would take 250 MB in each of a coordinator's processes.
+
+### A quarter of that, and still not level
+
+| Option | For each job | Outcome |
+|---|---|---|
+| As it was | 2.5 kB | |
+| Spill the catalog to a file | none, past its cache | Not built again. [A full disk once corrupted it](bugs/a-full-temporary-disk-broke-a-coordinator.md), and SQLite has no checksums, so a damaged index would give wrong answers |
+| Fetch ended jobs from blobs on demand | the indexes, some 0.3 kB | Not built. Every look-up would become a call that can fail, and a failure's place among the bugs rests on all earlier ones |
+| Compress an ended job's record, with the first of its kind and state as the dictionary | 2.3 kB | A record of 1,935 bytes takes 170. But it shrank in its place, and SQLite left the pages nearly empty |
+| **Compress every record so** | **0.62 kB** | Chosen. It adds 1.7 µs to a write and 0.5 µs to a read |
+
+Each figure is of one run of the soak. It rose by 0.24 to 0.26 MB in each of the eight hours. **That is still not level:** only to forget old jobs would be, and the manual promises to keep them.
+
+A night's runs are no jobs. `soak --night` has one in which every run fails, 27,000 times an hour. In its second hour it grew by 1.1 MB, or 40 bytes a failure, of which half is the index of its packed traces. It was stopped there, since that hour took over ten minutes of CPU.
+
+### With 100,000 jobs of history
+
+`python -m bench.farm.history --nights 256` has 100,096 jobs, nearly all of them failures. Each time is the slowest of three, after an edit that has the bugs summed up anew. The machine was overloaded, and the network is left out.
+
+| | Before, one run | Now, two runs |
+|---|---|---|
+| The process's size, of which 114 MiB are the program's | 776 MiB | 392 MiB |
+| `/v1/bugs` | 27 ms | 32, 37 ms |
+| `/v1/jobs`; one night; `/metrics` | 31; 4; 42 ms | 27 to 31; 4; 40 to 45 ms |
+| The front page | 97 ms | 95, 138 ms |
+| The pages of a bug, of the jobs and of the farm | 38 to 67 ms | 23 to 63 ms |
+| `/v1/bugs/BUG`, which lists all its failures | 455 ms | 380, 421 ms |
+| **The first list after a start** | 1.1 s | 1.0, 1.1 s |
+| **An edit of the bug that has most of the failures** | 1.8 s | 1.8 s |
+
+The first of the two runs compressed only ended jobs, which is all that this history has. The last two rows sum up that one bug from all its failures, and hold up the coordinator's other clients meanwhile. Nothing was done about that.
+The start took 46 to 90 s, at loads of 54 to 107 on 32 cores, so it says nothing of either version.

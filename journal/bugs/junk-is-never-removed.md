@@ -51,4 +51,6 @@ The last row needs bytes that lay unclaimed for a day, and are named in just tho
 
 The costs are that junk takes room in the backup until the operator begins a new one, and that each blob takes two marks in the ledger.
 
+**On a real farm** of 24 workers, after a night, its labelling and four searches, 500 blobs of junk were added to 1,140. It moved those and three more, in 17 s with both backups: two logs of replays, and one small compressed blob, which looked like a shift's lesson. `winnow stores` and a new backup then missed nothing. The day's wait was set to 0 for that.
+
 **Tests.** `tests/farm/operate/test_reclaim.py`, on real stores. They replace an expected failure that wanted the retention to delete junk unasked.
