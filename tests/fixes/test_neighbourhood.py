@@ -62,6 +62,11 @@ def test_a_window_that_has_moved_shows_at_other_waits(
     assert (found.verdict, words in found.reason) == ("still-there", True), found.reason
 
 
+def test_a_bug_that_now_spares_a_young_controller_shows_at_a_later_start() -> None:
+    found = _check([DOWN], {"MODE": "crash"}, {"MODE": "old"})
+    assert (found.verdict, "before its first input" in found.reason) == ("still-there", True)
+
+
 def test_a_bug_that_has_moved_to_other_seeds_shows_with_fresh_ones() -> None:
     old, new = (toy(grace_s=0.2, MODE="lottery", PARITY=parity) for parity in "01")
     runs = (api.record(old, "ring:4", [DOWN]) for _ in range(30))

@@ -134,6 +134,7 @@ def test_only_the_many_delays_among_a_results_neighbours_get_fewer_rounds(
     assert {(each.kind, each.plan.repeat) for each in neighbours} - {("one-of-many-delays", 3)} == {
         ("paired", plan.repeat),
         ("longer-ending", plan.repeat),
+        ("later-start", plan.repeat),
     }
     assert rounds_that_hits_took(certified[0]) == 3 < plan.repeat
 

@@ -83,6 +83,8 @@ def crash(changes: int) -> None:
 async def react(writer: asyncio.StreamWriter, changes: int) -> None:
     if mode == "crash" or (mode == "young" and time.monotonic() < greeted_s[0] + 1):
         crash(changes)
+    if mode == "old" and time.monotonic() > greeted_s[0] + 8:
+        crash(changes)
     if mode == "window":  # it crashes if a port changes again within these seconds of the first
         least_s, most_s = map(float, os.environ["WINDOW"].split())
         first_change_s.append(time.monotonic())

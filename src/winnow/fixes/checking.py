@@ -32,7 +32,7 @@ process forbids "fixed", unless it is shown to be another: by its status, its st
 exception. If the two differ only in their logs, a count must show it: in each trace that brings the
 other crash, the new build must have fewer of the two together, with the same confidence.
 
-Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
+Three kinds of neighbour only search for a place to which the bug may have moved, so the old build
 replays them only when something has gone wrong on the new one:
 
 - Many delays between the inputs, close to each other, look for a race whose window has moved.
@@ -40,6 +40,7 @@ replays them only when something has gone wrong on the new one:
   crowded machine, has not tried its window, and is repeated.
 - A very long ending looks for a timer that fires later. It lasts for as long as the clock can skip
   in some real seconds.
+- A later start looks for a bug that now spares a controller which has only just started.
 
 Idle time is skipped on both builds, if the recording or the old build shows that the bug comes
 with that. The new build must then pass the result in real time too, as often as it would have to if

@@ -7,8 +7,9 @@ A result is fitted to the timers of the build that it was found in. Say that it 
 
 A build whose timer has gone from 2 s to 5 s replays that cleanly, and has the same bug. It fails
 once the run has a longer ending. In the same way a longer timer between two inputs shows under
-stretched waits, and a race whose window has moved or narrowed shows under a nearby order. If the
-result names a random seed, a build may only have moved the bug to other seeds.
+stretched waits, and a race whose window has moved or narrowed shows under a nearby order. A build
+that is spared only while it is young, as by a hold-down after its start, fails once the inputs come
+later. If the result names a random seed, a build may only have moved the bug to other seeds.
 
 Each such variant, a *neighbour*, has the same inputs in the same order, and lets the network go
 quiet at the same points. That keeps it away from most races of other bugs, which may end in the
@@ -76,6 +77,7 @@ def neighbours_of(
             if scenario not in seen and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
                 seen.append(scenario)
                 neighbours[words] = Neighbour(_playing(plan, scenario))
+        neighbours |= _with_later_start(plan, ending_s)
     limited = replace(plan, ending_real_s=ending_real_s / plan.repeat)
     neighbours |= _with_ending(limited, _LONGEST_ENDING_S, "longer-ending")
     spacings = {each: Spacing(each / 10, max(each / 5, _NARROWEST_S)) for each in _DELAYS_S}
@@ -89,6 +91,16 @@ def _with_ending(plan: ReplayPlan, ending_s: float, kind: NeighbourKind) -> dict
     *lines, last = (cue.line for cue in plan.cues)
     longer = _playing(plan, [*lines, replace(last, wait_s=last.wait_s + ending_s)])
     return {f"with {ending_s:,.0f} s more at its end": Neighbour(longer, kind, ending_s)}
+
+
+def _with_later_start(plan: ReplayPlan, wait_s: float) -> dict[str, Neighbour]:
+    lines = [cue.line for cue in plan.cues]
+    first = next((at for at, cue in enumerate(plan.cues) if cue.number is not None), None)
+    if first is None:
+        return {}
+    lines[first] = _delayed(lines[first], wait_s)
+    words = f"with {wait_s:,.0f} s more before its first input"
+    return {words: Neighbour(_playing(plan, lines), "later-start")}
 
 
 def with_delay(plan: ReplayPlan, delay_s: float) -> dict[str, Neighbour]:

@@ -19,7 +19,7 @@ from winnow.trace.sameness import has_only_other_causes, is_similar_crash, may_b
 from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation
 
-NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending", "real-time"]
+NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending", "later-start", "real-time"]
 
 # A trace is given up when fewer than about one in so many of its replays tell anything.
 PATIENCE = 6
