@@ -1,6 +1,7 @@
 import pytest
 
 from tests.minimize.planted import RECORDED
+from winnow.cli.local.search_display import repeats_in
 from winnow.minimize.entries import (
     Certificate,
     Ended,
@@ -41,6 +42,16 @@ def certify(ledger: SearchLedger, subsequence: Subsequence, orderings: int = 0) 
     ledger.record(Sealed(subsequence.identity(), "certified", 0))
     batch = tuple(ledger.standings[subsequence].batch)
     return Reported(Certificate(subsequence, orderings, batch, (), ORIGINAL))
+
+
+def test_the_progress_says_why_the_replays_of_a_certificate_did_not_count() -> None:
+    ledger = SearchLedger()
+    run(ledger, SMALL, "hi")
+    run(ledger, SMALL, "hi", in_batch=True)
+    ledger.record(Started(4, SMALL, True))
+    ledger.record(Ended(4, Attempt("inconclusive", SMALL.identity(), reason="it was frozen")))
+    assert repeats_in(ledger) == "; 2 of a certificate's did not count (it was frozen)"
+    assert repeats_in(SearchLedger()) == ""
 
 
 def test_a_number_is_never_used_again_even_if_its_attempt_was_lost() -> None:

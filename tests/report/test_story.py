@@ -17,13 +17,24 @@ from winnow.report.story import rate_in_words, story_of
 from winnow.testbed.gate.player import Cue
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.topologies.topology import HostStart
+from winnow.trace.topologies.topology import HostStart, Link
 
 
 def test_a_result_tells_of_hosts_that_start_elsewhere() -> None:
     moved = replace(CLAIM, subsequence=replace(CLAIM.subsequence, starts=(HostStart("h1", 2, 9),)))
     told = ["\n".join(story_of(trace_of(), each, "result")) for each in (CLAIM, moved)]
     assert ["h1 at port 2:9" in each for each in told] == [False, True]
+
+
+@pytest.mark.parametrize(("a_port", "is_of_both"), [(None, True), (9, False)])
+def test_a_result_says_that_an_input_takes_down_both_of_two_parallel_links(
+    a_port: int | None, is_of_both: bool
+) -> None:
+    trace = trace_of(Line("link-down", a=1, b=3, a_port=a_port))
+    topology = trace.header.topology
+    doubled = replace(topology, links=(*topology.links, Link(3, 9, 1, 9)))
+    told = story_of(replace(trace, header=replace(trace.header, topology=doubled)), CLAIM, "result")
+    assert ("[all 2 links between them]" in "".join(told)) == is_of_both
 
 
 def _result_that_ends_early(whole_runs: int) -> bytes:

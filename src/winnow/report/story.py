@@ -17,6 +17,7 @@ from winnow.trace.outcome import Reason
 from winnow.trace.sameness import liberty_in_words
 from winnow.trace.scenarios.rounds import start_of_last_round, undoing_of
 from winnow.trace.seeds import STEERING, Seed
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Witness
 from winnow.trace.words import (
     counted,
@@ -238,14 +239,16 @@ def _input_lines(result: Trace) -> list[str]:
         else:
             if has_settled:
                 lines.append(f"{'':>8}  (the network settles)")
-            lines.append(f"{record.number:>8}  {_describe(record)}")
+            lines.append(f"{record.number:>8}  {_describe(record, result.header.topology)}")
             has_settled = False
     return lines
 
 
-def _describe(record: Input) -> str:
+def _describe(record: Input, topology: Topology) -> str:
     # What it waits for, if anything still, is among the orderings.
     line = replace(record.line, wait_s=0.0, after=None, alias=None)
     remarks = ["the master"] if line.replica is not None and line.replica == record.master else []
+    links = sum({link.a, link.b} == {line.a, line.b} for link in topology.links)
+    remarks += [f"all {links} links between them"] if links > 1 and line.a_port is None else []
     remarks += [line.id] if line.id else []
     return describe_line(line) + "".join(f" [{remark}]" for remark in remarks)

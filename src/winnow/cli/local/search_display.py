@@ -9,6 +9,7 @@ from pathlib import Path
 
 from winnow.cli.output import note
 from winnow.minimize.entries import Certificate
+from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.search import Search
 from winnow.trace.words import counted
 
@@ -51,10 +52,19 @@ class SearchDisplay:
         if is_due and not ledger.finished:
             self._shown, self._shown_s = doing, now_s
             show = self._redraw if self._is_terminal else note
-            show(f"{clock}  {doing}; {counted(ledger.replays, 'replay')}")
+            show(f"{clock}  {doing}; {counted(ledger.replays, 'replay')}{repeats_in(ledger)}")
 
     def _redraw(self, line: str) -> None:
         """On a terminal, replaces the line that the cursor is on."""
         if self._is_terminal:
             line = line[: shutil.get_terminal_size().columns - 1]
             print(f"\r\x1b[K{line}", end="", file=sys.stderr, flush=True)
+
+
+def repeats_in(ledger: SearchLedger) -> str:
+    """Says why certifying takes long, if it does: each of its replays may last for minutes."""
+    replaced = [each for standing in ledger.standings.values() for each in standing.replaced]
+    if not replaced:
+        return ""
+    latest = max(replaced, key=lambda each: each.number).attempt
+    return f"; {len(replaced)} of a certificate's did not count ({latest.reason})"
