@@ -112,4 +112,4 @@ A controller that does nothing else spends less on a timer than `ptrace` does. S
 - C's `rand`, `/dev/urandom`, and the generator that Go 1.20 seeds by itself are not steered. No sample's behaviour hangs on them. Nor are targets with their own switches, or with one process for each replica, where nothing was measured.
 - **No rule of replay could be deleted.** Elections, roles and the stronger faults still serve old traces and the runs that are not steered.
 - No whole night has compared the bugs that are found with and without steering.
-- A JVM's start is not shared between trials.
+- A JVM's start is not shared between trials. [A later attempt](the-last-costs-of-a-replay.md#one-start-for-many-trials) lost.

@@ -1,9 +1,9 @@
 # The last costs of a replay
 
 **The problem.** A search's replay of a whole trace on 400 switches took 20 s where the aim is 9, a fuzzed event cost 140 µs where the aim is 65, and Winnow's share of the CPU was above 30%. On a full farm every core is busy, so only less CPU helps.
-**All three aims are still missed.** A long replay of Kestrel has become about 7% cheaper. Short replays and fuzzing have not changed beyond the noise.
+**All three aims are still missed.** A long replay of Kestrel has become 4 to 7% cheaper, which is near the noise, and one of Heron about a sixth. Short replays and fuzzing have not changed beyond the noise.
 
-All figures are from one core of an AMD EPYC whose other cores were overloaded, so the same replay's cost moved by a fifth from minute to minute. No quiet machine was free. Counts of stops and of switches between processes are much steadier than seconds.
+All figures are from one core of an AMD EPYC whose other cores were overloaded, so the same replay's cost moved by a fifth from minute to minute. No quiet machine was free. The earlier 20 and 28 s are of a Xeon, so only this entry's own pairs show a gain. Counts of stops and of switches between processes are much steadier than seconds.
 
 ## The roofline
 
@@ -25,6 +25,7 @@ The kernel's part is mostly not TCP. It is 255,000 switches between processes, w
 | CPU, in each run | Before | After | Hits, before and after |
 |---|---|---|---|
 | Four whole traces of Kestrel: the mean, in seconds | 18.1, 15.2, 17.2 | 16.5, 14.9, 15.4 | 11 and 12 of 12 |
+| Five with far causes, twice * | 19.7, 18.9 | 18.6, 18.5 | 10 and 10 of 10 |
 | A whole trace of Heron on 400 switches, s * | 24.3, 53.1, 18.6 | 19.3, 16.3, 24.3 | 3 and 3 of 3 |
 | Three inputs on 400 switches, ms | 1,875, 1,940, 1,983 | 1,840, 2,018, 1,752 | 18 and 18 of 18 |
 | A small replay, ms | 838, 682, 697 | 821, 770, 783 | 30 and 30 of 30 |
@@ -32,6 +33,7 @@ The kernel's part is mostly not TCP. It is 255,000 switches between processes, w
 | Twelve failures that the old build's fuzzer found in Kestrel and Heron, replayed three times, s in all | 154 | 151 | 32 and 35 of 36 |
 
 The small replay seems dearer in two runs of three, but so does its controller, and Winnow's share of it is 43% in all six.
+The final build hit 32 of those 36 failures' replays. On two of Gannet's triggers it hit 31 times in 33, and the old build 32 times. Winnow's share of those hits is 27 to 33%, 27 to 32% on a trigger of Osprey's, and 65 to 69% on one of Tern's.
 
 ## What each change gains by itself
 
