@@ -49,7 +49,9 @@ There is no such proof while a process may pause between saving and naming, unle
 
 The last row needs bytes that lay unclaimed for a day, and are named in just those moments. Nothing is moved while the backup lacks anything. One case is not covered: a farm that has lost every ledger and every coordinator's folder, but not its blobs, looks like a new one. If an operator reclaims there, the old traces are then only in that backup.
 
-The costs are that junk takes room in the backup until the operator begins a new one, and that each blob takes two marks in the ledger.
+The costs are that junk takes room in the backup until the operator begins a new one, and that each blob takes a mark in the ledger.
+
+**A loss that the independent check found.** The command first wrote `Deleting` and then `Deleted`, as the retention does. If it was interrupted between the two, the retention finished the deletion weeks later. By then the same bytes could have been acknowledged as a large build, which has no such marks, and nothing put that back. Now the command writes only `Deleted`, before it deletes, and its next run finishes what is left. Test: `test_the_retention_spares_a_build_that_was_sent_again_after_an_interrupted_reclaim`.
 
 **On a real farm** of 24 workers, after a night, its labelling and four searches, 500 blobs of junk were added to 1,140. It moved those and three more, in 17 s with both backups: two logs of replays, and one small compressed blob, which looked like a shift's lesson. `winnow stores` and a new backup then missed nothing. The day's wait was set to 0 for that.
 

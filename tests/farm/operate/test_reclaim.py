@@ -1,5 +1,6 @@
 """`winnow backup --reclaim` frees the room of what no record names, and of nothing else."""
 
+import math
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
@@ -13,8 +14,10 @@ from winnow.farm.operate import reclaim
 from winnow.farm.operate.backup import back_up, path_in, restore
 from winnow.farm.operate.reclaim import Reclaimed
 from winnow.farm.packs.file import MAGIC as PACK_MAGIC
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access.interface import EMPTY
+from winnow.farm.storage.blobs.client import StoredBlobs
 
 pytestmark = pytest.mark.anyio
 
@@ -112,3 +115,25 @@ async def test_a_trace_that_a_ledger_acknowledged_before_it_was_taken_back_is_no
     await _reclaim(rig, saved)
     assert await _reclaim(rig, saved) == Reclaimed(moved=1, moved_bytes=4, spared=1)
     assert await _get(rig, forgotten) == a_trace(1)
+
+
+async def test_the_retention_spares_a_build_that_was_sent_again_after_an_interrupted_reclaim(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    saved, archive = tmp_path / "saved", tmp_path / "archive"
+    archive.write_bytes(b"a large build")
+    bundle = await _put(rig, archive.read_bytes())
+    await _reclaim(rig, saved)
+
+    async def die(*_: object) -> None:
+        raise InterruptedError
+
+    with monkeypatch.context() as patched, pytest.raises(InterruptedError):
+        patched.setattr(StoredBlobs, "delete", die)
+        await _reclaim(rig, saved)
+    await send_bundle(rig, archive)
+    await _reclaim(rig, saved)
+    async with rig.client() as storage:
+        registry = TraceRegistry(storage, Catalog(storage.ledger))
+        await patiently(partial(registry.sweep, math.inf))
+    assert await has_bundle(rig, bundle)

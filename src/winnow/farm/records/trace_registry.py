@@ -160,10 +160,22 @@ class TraceRegistry:
             await self._storage.blobs.delete(blob, generation)
 
     async def delete_unless_saved(self, blob: str) -> bool:
-        """Deletes a blob that is no acknowledged trace. Returns False if it is, or becomes one."""
+        """Deletes a blob that is no acknowledged trace. Returns False if it is, or becomes one.
+
+        It writes no `Deleting`. After a crash a sweep would finish that deletion weeks later, when
+        the same bytes may have been saved as a build, which leaves no mark.
+        """
         mark, version = await self.latest_mark(blob)
-        latest = Append(f"trace.{blob}", version, (msgspec.json.encode(mark or Deleting(0.0, 0)),))
-        return not isinstance(mark, Saved) and await self._delete(blob, latest)
+        if isinstance(mark, Saved):
+            return False
+        generation, doomed = await self._generations_of(blob, mark.generation if mark else 0)
+        try:
+            await self._mark(blob, Deleted(self._storage.ledger.unix_s(), generation), version)
+        except ConflictError:
+            return False
+        for each in doomed:
+            await self._storage.blobs.delete(blob, each)
+        return True
 
     async def _read_cursor(self) -> None:
         page = await self._storage.ledger.read(CURSOR_LOG, self._cursor_version)
@@ -224,8 +236,22 @@ class TraceRegistry:
         `latest` is the last entry of the trace's log. Returns False if that log has changed since,
         as when the trace was submitted again.
         """
+        marked = _decoder.decode(latest.entries[-1]).generation
+        generation, doomed = await self._generations_of(trace, marked)
+        try:
+            version = await self._mark(
+                trace, Deleting(self._storage.ledger.unix_s(), generation), latest.version
+            )
+            for each in doomed:
+                await self._storage.blobs.delete(trace, each)
+            await self._mark(trace, Deleted(self._storage.ledger.unix_s(), generation), version)
+        except ConflictError:
+            return False  # it was submitted again, or another coordinator was quicker
+        return True
+
+    async def _generations_of(self, trace: str, generation: int) -> tuple[int, list[int]]:
+        """The generation that a deletion ends, given the mark's, and all that it must delete."""
         bases = await self._storage.bases()
-        generation = _decoder.decode(latest.entries[-1]).generation
         doomed = {0}  # as which a worker saves what it has found
         # A copy that was saved past a tombstone has a later generation than the ledger says. If the
         # stores cannot tell, such a copy stays, and only wastes room.
@@ -237,16 +263,7 @@ class TraceRegistry:
                     generation = max(generation, count)
         # Every submission first saves the lowest, so the earlier ones may be there again.
         doomed.update(range(bases[-1], bases[-1] + generation + 1))
-        try:
-            version = await self._mark(
-                trace, Deleting(self._storage.ledger.unix_s(), generation), latest.version
-            )
-            for each in sorted(doomed):
-                await self._storage.blobs.delete(trace, each)
-            await self._mark(trace, Deleted(self._storage.ledger.unix_s(), generation), version)
-        except ConflictError:
-            return False  # it was submitted again, or another coordinator was quicker
-        return True
+        return generation, sorted(doomed)
 
     async def _mark(self, trace: str, mark: Mark, after: int) -> int:
         entry = msgspec.json.encode(mark)
