@@ -140,7 +140,7 @@ def _subject_of(wanted: argparse.Namespace) -> Subject:
         return SUBJECTS[wanted.subject]
     bugs = dict.fromkeys(wanted.bugs, PlantedBug("", 0))
     file = str(Path(wanted.subject).resolve())
-    return NotingSubject("", file, wanted.topology, 100_000, bugs, wanted.prefix)
+    return NotingSubject("", file, wanted.topology, 100_000, bugs, prefix=wanted.prefix)
 
 
 def main() -> None:
