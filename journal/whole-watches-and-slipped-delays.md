@@ -7,7 +7,7 @@ With a dear `grace`, most replays of a check [watched only its first 3 s](a-chec
 | Option | Verdict |
 |---|---|
 | Glances for the old build alone | Not built. The two of a pair must be alike, and the old build makes few of a check's replays |
-| Keep the short watch in the rounds that are not a replay's last | Deleted too. The undoing of a round can save the controller from a harm that was due 7 s later (`test_a_late_harm_shows_in_a_round_that_is_not_the_last`). The same held for the long ending |
+| Keep the short watch in the rounds that are not a replay's last | Deleted too. The undoing of a round can save the controller from a harm that was due 7 s later (`test_a_late_harm_shows_in_a_round_that_is_not_the_last_if_that_lasts_long_enough`). The same held for the long ending |
 | **Every replay and every round watches all of `grace`** | Chosen. The design that lost is at `531c6c78` |
 
 The price falls on results that repeat: a clean replay of 18 rounds of Osprey took 250 s, and does so again.

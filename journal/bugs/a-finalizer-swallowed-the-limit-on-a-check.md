@@ -8,4 +8,4 @@
 
 **Fix.** Before it raises, the hook sets a second one, which never raises and puts the first back.
 
-**Test.** `tests/farm/frontend/api/test_intruders.py::test_even_if_its_time_runs_out_while_a_finalizer_runs`.
+**Test.** `tests/farm/frontend/api/test_intruders.py::test_a_slow_request_is_refused_though_its_time_runs_out_while_a_finalizer_runs`.

@@ -12,6 +12,6 @@ If both replicas had drawn long timeouts in the recording, and the rival now dre
 **Still open.** If most of a recording's elections were slow, nothing shows how short a timeout can be. An overloaded machine makes them so, since the votes take long, and it also makes Winnow late in favouring the winner. With six runs on each core the test still failed 6 times in 48.
 And the first election goes to a rival if its winner listens and then sleeps for over eight times as long as the rival does. To hold the rivals meanwhile [was tried](the-first-election-lapsed-before-the-replicas-were-up.md), and kept a winner from the vote that it needed. Either lowers the rate at which a bug comes back, and blames no controller.
 
-**Test.** `test_even_a_slow_one_if_a_rival_now_draws_the_shortest_timeout` in `tests/replay/test_elections.py`. Its second case is expected to fail, and so is `test_or_though_it_alone_sleeps_for_long_once_it_listens`.
+**Test.** `test_a_slow_election_is_won_as_it_was_though_a_rival_now_draws_the_shortest_timeout` in `tests/replay/test_elections.py`. Its second case is expected to fail, and so is `test_a_scenario_names_a_first_winner_that_sleeps_for_long_once_it_listens`.
 
 **Cost.** A slow election may come up to a quarter sooner in a replay. A stored result keeps its own waits.

@@ -11,6 +11,6 @@ We first thought that the search had given those candidates up. It had not.
 **Fix.** The executor tells the search of its spare logs, and one of them is handed over if there is nothing else. It must be of a hit that still counts, so not of another bug or of a faulty worker.
 On a farm it must also have passed another machine's check, since a log brings a program with it. A coordinator that takes a job over does not know which logs had passed, and hands over none of those.
 
-**Test.** `test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result`, and `test_and_so_is_the_only_hit_that_a_search_ever_had` in `tests/minimize/test_driver.py`.
+**Test.** `test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result`, and `test_the_only_hit_that_a_search_ever_had_is_handed_over` in `tests/minimize/test_driver.py`.
 
 **Cost.** `winnow minimize` keeps and syncs one more log in its work folder.

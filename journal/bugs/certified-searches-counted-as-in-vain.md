@@ -8,4 +8,4 @@
 
 **Cost, and what is left.** Every failure of such a bug is searched, so a flood of them can outlast its night.
 
-**Test.** `test_such_results_do_not_count_as_searches_in_vain`.
+**Test.** `test_results_that_needed_only_faults_that_were_over_are_no_searches_in_vain`.

@@ -8,4 +8,4 @@
 
 **Fix.** The `winnow` command puts the signal back as it starts. `api.minimize` must leave its caller's signals alone, so it goes by the search's answer in JSON.
 
-**Test.** `test_an_older_result_is_not_returned_to_a_caller_that_ignores_its_children` in `tests/test_api.py`, and `test_even_if_winnow_was_started_by_a_program_that_ignores_its_children` in `tests/fixes/test_commits.py`.
+**Test.** `test_an_older_result_is_not_returned_to_a_caller_that_ignores_its_children` in `tests/test_api.py`, and `test_a_failed_build_is_noticed_though_winnows_parent_ignores_its_children` in `tests/fixes/test_commits.py`.

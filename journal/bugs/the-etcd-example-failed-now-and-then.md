@@ -8,4 +8,4 @@
 
 **Fix.** The watcher tries again, as a real controller must. Moving the reset was the other choice, but the fuzzer could still have made the same faults.
 
-**Test.** `test_its_commands_run[docs/several-processes.md]`, unchanged.
+**Test.** `test_a_pages_commands_run[docs/several-processes.md]`, unchanged.

@@ -15,4 +15,4 @@ A thread that the timekeeper has stopped now counts as busy, if its processes ha
 
 **The rivals were held for too long.** An independent check of the fix found that a winner which needs a rival's vote before it speaks then lost 1 election in 6. The rivals are no longer held while the winner listens and the controller is idle.
 
-**Test.** `test_or_though_the_winner_needs_a_rivals_vote_before_it_speaks`, and `tests/replay/test_elections.py::test_it_names_the_first_winner_though_the_replicas_take_long_to_start`.
+**Test.** `test_a_scenario_names_a_first_winner_that_needs_a_rivals_vote_before_it_speaks`, and `tests/replay/test_elections.py::test_a_scenario_names_the_first_winner_though_the_replicas_take_long_to_start`.

@@ -59,7 +59,7 @@ def test_a_result_that_needs_a_fault_of_one_process_has_a_trait_that_others_lack
     assert store.signature == agent.signature and not store.traits <= agent.traits
 
 
-def test_they_differ_whichever_of_them_was_recorded() -> None:
+def test_two_mistakes_differ_whichever_of_them_was_recorded() -> None:
     mistakes = race(), timer(), takeover()
     for recorded in mistakes:
         for seen in mistakes:

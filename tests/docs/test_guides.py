@@ -70,7 +70,7 @@ def run(blocks: list[Block], folder: Path) -> tuple[int, str]:
 
 
 @pytest.mark.parametrize("page", WITH_COMMANDS, ids=name_of)
-def test_its_commands_run(page: Path, tmp_path: Path) -> None:
+def test_a_pages_commands_run(page: Path, tmp_path: Path) -> None:
     blocks = blocks_of(page.read_text())
     for word, program in PROGRAMS_NEEDED_FOR.items():
         if word in script_of(blocks) and not shutil.which(program):
@@ -80,7 +80,7 @@ def test_its_commands_run(page: Path, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("page", PAGES, ids=name_of)
-def test_its_blocks_are_tagged_and_name_only_real_commands_and_options(page: Path) -> None:
+def test_a_pages_blocks_are_tagged_and_name_only_real_commands_and_options(page: Path) -> None:
     for block in blocks_of(page.read_text()):
         where = f"{name_of(page)}:{block.line}"
         assert block.tag not in ("", "bash", "shell", "console"), f"{where}: tag it sh, or text"

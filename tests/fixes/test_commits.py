@@ -66,7 +66,7 @@ def test_a_commit_that_does_not_build_stays_a_suspect(trace: Path) -> None:
     assert (found["first_bad"], found["suspects"]) == (None, suspects)
 
 
-def test_even_if_winnow_was_started_by_a_program_that_ignores_its_children(trace: Path) -> None:
+def test_a_failed_build_is_noticed_though_winnows_parent_ignores_its_children(trace: Path) -> None:
     """That is inherited, and makes every command seem to have exited with 0."""
     suspects = [commit("does-not-build", ""), commit("has-the-bug", BAD)]
     command = [sys.executable, "-m", "winnow", "bisect", str(trace), "--good", "v1", "--json"]

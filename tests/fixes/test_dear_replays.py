@@ -35,6 +35,30 @@ def playing(trace: Trace, plan: ReplayPlan) -> Trace:
     return replace(trace, attachments={PLAN: msgpack.encode(plan)})
 
 
+GIVES_UP = "await asyncio.sleep({})\n    ask_for_role(switch, SLAVE)\n"
+TAKES_OVER_AGAIN = "    await asyncio.sleep(20)\n    ask_for_role(switch, MASTER)\n"
+
+
+@pytest.mark.parametrize(
+    ("later", "outcome"),
+    [
+        (GIVES_UP.format(0), "reproduced"),
+        (GIVES_UP.format(0) + TAKES_OVER_AGAIN, "missed"),
+        (GIVES_UP.format(40), "reproduced"),
+    ],
+    ids=["lasting", "mended", "late"],
+)
+def test_a_replay_goes_by_what_stands_at_the_end_of_a_long_grace(
+    tmp_path: Path, later: str, outcome: str
+) -> None:
+    trace = read_trace(
+        record(build(tmp_path / "old", "ask_for_role(switch, SLAVE)", grace=60), DOWN)
+    )
+    react = f"async def later():\n    {later}heard.add(asyncio.create_task(later()))"
+    new = load_target(build(tmp_path / "new", react, grace=60))
+    assert Replayer(trace, new).attempt().outcome == outcome
+
+
 # Its heartbeats make idle time dear to skip.
 BEATS = """
 def beat():
@@ -43,9 +67,12 @@ beat()
 """
 
 
-@pytest.mark.parametrize(("late_s", "ending"), [(7, ""), (200, "with 240 s more at its end")])
-def test_a_late_harm_shows_in_a_round_that_is_not_the_last(
-    tmp_path: Path, late_s: int, ending: str
+@pytest.mark.parametrize(
+    ("late_s", "ending", "outcome"),
+    [(7, "", "reproduced"), (200, "with 240 s more at its end", "reproduced"), (200, "", "missed")],
+)
+def test_a_late_harm_shows_in_a_round_that_is_not_the_last_if_that_lasts_long_enough(
+    tmp_path: Path, late_s: int, ending: str, outcome: str
 ) -> None:
     trace = read_trace(record(build(tmp_path / "old", "crash()", grace=8), DOWN))
     late = "lambda: len(changed_at) == 1 and crash()"  # the undoing of its round would save it
@@ -53,7 +80,7 @@ def test_a_late_harm_shows_in_a_round_that_is_not_the_last(
     new = load_target(build(tmp_path / "new", react, BEATS, grace=8))
     plan = replace(Replayer(trace).whole_plan(), repeat=2)
     plan = neighbours_of(plan)[ending].plan if ending else plan
-    assert Replayer(playing(trace, plan), new).attempt().outcome == "reproduced"
+    assert Replayer(playing(trace, plan), new).attempt().outcome == outcome
 
 
 # Takes the delay before the last input. It gives from when to when the violation stands, if at all.
@@ -76,12 +103,14 @@ class Dear:
     new: Harm
     rate: float = 1.0
     at_once: int = 4
+    replays: int = 0
     chance: random.Random = field(default_factory=lambda: random.Random(1))
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         return [*map(self._attempt, orders)]
 
     def _attempt(self, order: ReplayOrder) -> Attempt:
+        self.replays += 1
         plan = stored_plan(order.trace.cover)
         inputs = [each.line for each in plan.cues if each.number is not None] if plan else []
         harm = (self.old if order.is_control else self.new)(inputs[-1].wait_s if inputs else 0)
@@ -92,9 +121,19 @@ class Dear:
             )
         return made
 
-    def check(self, flap: Trace) -> FixReport:
+    def check(self, flap: Trace, is_hurried: bool = True) -> FixReport:
         trace = FailingTrace("trace", encode_trace(flap))
-        return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried=True))
+        return check_build([trace], flap.header.target, self, Assurance(), Pace(is_hurried))
+
+
+@pytest.mark.parametrize("is_hurried", [False, True])
+def test_a_true_fix_takes_a_replay_of_each_delay_and_a_bounded_number_more(
+    flap: Trace, is_hurried: bool
+) -> None:
+    site = Dear(always, never)
+    found = site.check(flap, is_hurried)
+    assert (found.verdict, "the 57 delays" in found.reason) == ("fixed", True)
+    assert 57 <= site.replays <= 110
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ def _resigning_after(seconds: float) -> Target:
     return toy(grace_s=1.0, MODE="resign", DELAY=str(seconds))
 
 
-def test_it_is_recorded_and_comes_back_in_a_replay() -> None:
+def test_a_late_violation_is_recorded_and_comes_back_in_a_replay() -> None:
     trace = api.record(_resigning_after(0.6), "ring:4", [LINK_DOWN])
     assert trace.summary.violation is not None
     assert Replayer(trace).attempt().outcome == "reproduced"

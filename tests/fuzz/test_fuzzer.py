@@ -127,7 +127,7 @@ def test_the_seed_and_the_controllers_answers_fix_the_inputs() -> None:
 
 @pytest.mark.parametrize("replicas", [1, 2, 3, 5])
 @pytest.mark.parametrize("spec", ["ring:1,hosts=0", "mesh:2", "ring:8", "fat-tree:100"])
-def test_its_lines_are_a_valid_scenario_on_any_network(
+def test_the_fuzzers_lines_are_a_valid_scenario_on_any_network(
     tmp_path: Path, spec: str, replicas: int
 ) -> None:
     bursts = usual_run(spec, replicas)
@@ -184,7 +184,7 @@ def test_weights_that_leave_nothing_to_do_are_refused() -> None:
         Fuzzer(1, generate("ring:1"), replace(TARGET, fuzz_weights=weights))
 
 
-def test_it_aims_only_at_what_the_controller_has_done() -> None:
+def test_the_fuzzer_aims_only_at_what_the_controller_has_done() -> None:
     lines = lines_of(usual_run("ring:8"))
     holds = [line.selector for line in lines if line.do == "hold" and line.selector]
     assert {hold.type for hold in holds} == {"PORT_STATUS", "FLOW_MOD", "PACKET_IN", None}
@@ -213,7 +213,7 @@ IN_A_TAKEOVER: dict[str, Any] = {"news": "link-down", "circumstances": ("takeove
 TAKEOVERS = replace(TARGET, fuzz_weights=dict.fromkeys(REPLICA_FAULTS, 10))
 
 
-def test_it_steers_round_every_road_to_a_known_mistake_and_still_does_their_parts() -> None:
+def test_the_fuzzer_avoids_every_road_to_a_known_mistake_and_still_does_their_parts() -> None:
     usual = run(1, generate("ring:8"), TAKEOVERS)
     knowledge = _after_failures(3000, **IN_A_TAKEOVER)
     steered = run(1, generate("ring:8"), TAKEOVERS, knowledge=knowledge)
@@ -232,7 +232,7 @@ def test_a_mistake_that_seldom_comes_of_its_recipe_hides_little_behind_it() -> N
     assert times[1] > times[0] / 2
 
 
-def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
+def test_the_fuzzer_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
     knowledge = _after_failures(20_000, news="host-move", repeats=10)
     lines = lines_of(run(1, generate("ring:8"), knowledge=knowledge))
     assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {7}
@@ -245,7 +245,7 @@ def test_a_failure_counts_for_each_known_recipe_that_is_a_part_of_its_own() -> N
     assert {len(recipe): times for recipe, times in knowledge.failures_with.items()} == {2: 2, 3: 1}
 
 
-def test_it_swaps_messages_that_usually_come_in_one_order() -> None:
+def test_the_fuzzer_swaps_messages_that_usually_come_in_one_order() -> None:
     orders = [order for line in lines_of(usual_run("ring:8")) for order in line.orderings]
     pairs = {
         (order.first.contains, order.then.type) for order in orders if order.first and order.then

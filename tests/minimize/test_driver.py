@@ -118,7 +118,7 @@ def test_a_search_whose_time_runs_out_hands_over_its_smallest_hit(tmp_path: Path
     assert finished.uncertified.inputs == min(sizes_of_hits())
 
 
-def test_and_so_is_the_only_hit_that_a_search_ever_had(tmp_path: Path) -> None:
+def test_the_only_hit_that_a_search_ever_had_is_handed_over(tmp_path: Path) -> None:
     assert minimize(tmp_path, hitting_once(tmp_path)).best is None
     assert read_trace(uncertified_path(tmp_path / "out.trace")).summary.violation == RECORDED
 

@@ -19,13 +19,13 @@ each_result = pytest.mark.parametrize("path", RESULTS, ids=lambda path: path.ste
 
 
 @each_result
-def test_it_verifies_and_has_a_page(path: Path) -> None:
+def test_an_earlier_result_verifies_and_has_a_page(path: Path) -> None:
     assert verify_trace(read_trace(path)).reproduced == 5
     assert explain(read_trace(path)).mistake
 
 
 @each_result
-def test_it_does_not_verify_with_an_input_left_out(path: Path) -> None:
+def test_an_earlier_result_does_not_verify_with_an_input_left_out(path: Path) -> None:
     result = read_trace(path)
     certificate = msgpack.decode(result.attachments[CERTIFICATE])
     certificate["subsequence"]["inputs"].pop()
@@ -52,7 +52,7 @@ def test_looking_like_another_version_excuses_no_change(
 
 
 @each_result
-def test_it_still_replays(path: Path) -> None:
+def test_an_earlier_result_still_replays(path: Path) -> None:
     assert as_json("replay", path, "--times", "3", status=1)["reproduced"]
 
 

@@ -20,12 +20,12 @@ def test_a_search_that_never_hit_in_real_time_says_so() -> None:
     assert finished.is_by_skipping
 
 
-def test_one_that_only_hit_too_seldom_does_not() -> None:
+def test_a_search_that_only_hit_too_seldom_does_not_blame_skipping() -> None:
     finished = Run(Bug(20, (frozenset([3, 9]),), rate=0.1), 1).until().ledger.finished
     assert finished and "skipped" not in finished.reason
 
 
-def test_nor_does_one_whose_candidate_had_hit_only_twice_when_its_time_ran_out() -> None:
+def test_a_search_with_only_two_hits_when_its_time_ran_out_does_not_blame_skipping() -> None:
     run = FailingOnlyWhileSkipping(Bug(20, (frozenset([3, 9]),)), 1, slots=1)
     search = run.until(lambda search: search.progress().lead_rate.hits == 2)
     search.wrap_up("its time ran out", left_s=7.0, slots=5)

@@ -15,7 +15,7 @@ def test_a_replay_in_real_time_lends_its_slot_once_its_last_input_is_in() -> Non
     assert not sleepers.asleep([7, 8], 11.0)
 
 
-def test_it_keeps_its_slot_until_the_violation_has_had_time_to_show() -> None:
+def test_a_replay_keeps_its_slot_until_the_violation_has_had_time_to_show() -> None:
     """A replay that starts beside it any sooner can spoil a race that follows the last input."""
     sleepers = Sleepers(grace_s=2.0)
     sleepers.learn(Attempt("reproduced", LEAD.identity(), seconds=0.7, skipped_s=2.2, late_s=0.4))

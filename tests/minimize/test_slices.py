@@ -55,23 +55,23 @@ def test_a_slice_has_the_end_of_the_trace_and_no_old_input_that_is_tied_to_nothi
     assert 10 not in kept
 
 
-def test_it_has_an_old_fault_on_the_path_of_the_frame() -> None:
+def test_a_slice_has_an_old_fault_on_the_path_of_the_frame() -> None:
     assert narrowest_slice(long_trace(flap(10, 9, 41))) >= {10, 11}
 
 
-def test_it_goes_on_from_a_suspect_input_to_what_else_that_touched() -> None:
+def test_a_slice_goes_on_from_a_suspect_input_to_what_else_that_touched() -> None:
     move = {100: Line("host-move", host="h3", switch=40, port=9)}
     earlier = {10: Line("host-move", host="h7", switch=40, port=9)}
     reboot = {4: Line("switch-down", switch=40), 5: Line("switch-up", switch=40)}
     assert narrowest_slice(long_trace(move | earlier | reboot)) >= {4, 5, 10, 100}
 
 
-def test_it_has_the_input_after_which_an_entry_on_the_path_was_last_written() -> None:
+def test_a_slice_has_the_input_after_which_an_entry_on_the_path_was_last_written() -> None:
     kept = narrowest_slice(long_trace({}, writes={10: 9, 50: 9, 70: 40}))
     assert kept & {10, 50, 70} == {50}
 
 
-def test_it_has_the_faults_that_are_still_in_force() -> None:
+def test_a_slice_has_the_faults_that_are_still_in_force() -> None:
     lasting = {10: Line("link-down", a=40, b=41), 11: Line("link-down", a=50, b=51)}
     assert narrowest_slice(long_trace(lasting)) >= {10, 11}
 

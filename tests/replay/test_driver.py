@@ -62,7 +62,7 @@ def test_a_recorded_bug_comes_back_and_its_log_is_a_trace(case: Case, tmp_path: 
     assert attempt.tally.matched > 0
 
 
-def test_it_does_not_come_back_on_a_mended_build(case: Case) -> None:
+def test_a_recorded_bug_does_not_come_back_on_a_mended_build(case: Case) -> None:
     status, result = as_json("replay", case.path, "--target", KESTREL / "target.toml")
     assert (status, result["reproduced"]) == (0, 0)
     assert result["attempts"][0]["reason"]

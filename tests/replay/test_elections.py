@@ -74,7 +74,7 @@ def test_a_scenario_names_the_winner_of_each_election(tmp_path: Path, real_time:
 
 
 @pytest.mark.parametrize("winner", [0, 2])
-def test_it_names_the_first_winner_though_the_replicas_take_long_to_start(
+def test_a_scenario_names_the_first_winner_though_the_replicas_take_long_to_start(
     tmp_path: Path, winner: int
 ) -> None:
     """They are busy for 1.5 s, and start together. Left alone, replica 1 would win."""
@@ -89,7 +89,9 @@ time.sleep(0.4 if replica == 1 else 0.8)
     assert elected(trace) == [winner]
 
 
-def test_or_though_the_winner_needs_a_rivals_vote_before_it_speaks(tmp_path: Path) -> None:
+def test_a_scenario_names_a_first_winner_that_needs_a_rivals_vote_before_it_speaks(
+    tmp_path: Path,
+) -> None:
     """A replica can vote after 20 ms. If the ordering lapses, replica 1 wins."""
     target = racing_for_a_lock(b"""
 listener = socket.create_server(("127.0.0.1", port))
@@ -108,7 +110,9 @@ time.sleep(0.5 if replica == 1 else 0.8)
     strict=True,
     reason="asleep, it looks like one that waits for a rival's vote",
 )
-def test_or_though_it_alone_sleeps_for_long_once_it_listens(tmp_path: Path) -> None:
+def test_a_scenario_names_a_first_winner_that_sleeps_for_long_once_it_listens(
+    tmp_path: Path,
+) -> None:
     target = racing_for_a_lock(b"""
 listener = socket.create_server(("127.0.0.1", port))
 time.sleep(10 if replica == 2 else 0.4)
@@ -159,7 +163,7 @@ _NO_QUICK_ONE = pytest.mark.xfail(
     ("usual_s", "tries"),
     [(6.9, 1), pytest.param(12.6, TRIES_TO_RULE_OUT_LUCK, marks=_NO_QUICK_ONE)],
 )
-def test_even_a_slow_one_if_a_rival_now_draws_the_shortest_timeout(
+def test_a_slow_election_is_won_as_it_was_though_a_rival_now_draws_the_shortest_timeout(
     tmp_path: Path, usual_s: float, tries: int
 ) -> None:
     slow = with_timeouts(f"(12.6 if self.term == 2 else {usual_s}) + own")

@@ -36,7 +36,7 @@ _OVERLOADING = (
 _UNDER_LOAD = (
     "tests/cli/test_a_bugs_life.py",
     "tests/deploy/test_deploy.py::test_the_demo",
-    "tests/docs/test_guides.py::test_its_commands_run[docs/morning.md]",
+    "tests/docs/test_guides.py::test_a_pages_commands_run[docs/morning.md]",
     "tests/chaos/test_promises.py",
     "tests/farm/operate/test_operating.py",
 )
@@ -48,7 +48,7 @@ _REPLAYING_ON_A_FARM = (
     "tests/cli/farm/test_night_status.py::",
     "tests/cli/farm/test_stored_builds.py::",
     "tests/cli/test_forms.py::",
-    "tests/docs/test_guides.py::test_its_commands_run[docs/",
+    "tests/docs/test_guides.py::test_a_pages_commands_run[docs/",
 )
 _MANY_REPLAYS_S = 45
 

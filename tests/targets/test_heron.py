@@ -43,7 +43,7 @@ def test_a_lost_message_between_two_shares_is_exported_so_that_it_is_lost_again(
     assert trial.record(trial.buggy, scenario, trial.trace)["violation"]["invariant"] == "blackhole"
 
 
-def test_its_heartbeats_are_learned_with_no_set_up(tmp_path: Path) -> None:
+def test_herons_heartbeats_are_learned_with_no_set_up(tmp_path: Path) -> None:
     trial = Trial(Case("late-sweep", "ring:8", noise_inputs=0, seed=TEXT), tmp_path)
     checked = trial.ask("check", trial.mended, "--topology", "ring:8")
     assert checked["ok"]

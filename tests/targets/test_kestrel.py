@@ -92,7 +92,7 @@ HARDSHIPS = {
 
 
 @pytest.mark.parametrize("hardship", HARDSHIPS)
-def test_it_mends_the_network_after(hardship: str) -> None:
+def test_kestrel_mends_the_network_after_each_hardship(hardship: str) -> None:
     assert run_trial([], TOPOLOGY, HARDSHIPS[hardship]) == CLEAN
 
 
@@ -101,7 +101,7 @@ def test_the_fuzzer_finds_nothing(spec: str, seed: int) -> None:
     assert fuzz(kestrel(), load_topology(spec), seed, 4_000, None).violation is None
 
 
-def test_its_state_outlasts_a_crash_of_every_replica() -> None:
+def test_kestrels_state_outlasts_a_crash_of_every_replica() -> None:
     """A second move is numbered 2 only if the first was remembered; then the tenth is ignored."""
     topology = load_topology("leaf-spine:16")
     *moves, last_move, settle = trigger("tenth-move", topology)
@@ -115,7 +115,7 @@ def test_an_unknown_bug_is_refused_with_the_choices() -> None:
         record(kestrel(["typo"]), TOPOLOGY, [], None)
 
 
-def test_it_imports_only_the_standard_library() -> None:
+def test_kestrel_imports_only_the_standard_library() -> None:
     modules = set()
     for path in FOLDER.rglob("*.py"):
         for node in ast.walk(ast.parse(path.read_text())):

@@ -38,7 +38,7 @@ def test_with_no_bug_on_it_survives_every_trigger(tmp_path: Path) -> None:
     assert as_json("record", PETREL, "-t", "leaf-spine:8", "-s", scenario)["violation"] is None
 
 
-def test_it_calls_a_switch_again_that_lost_power_during_the_handshake(tmp_path: Path) -> None:
+def test_petrel_calls_a_switch_again_that_lost_power_during_the_handshake(tmp_path: Path) -> None:
     sync = {"switch": 1, "type": "GNMI_SUBSCRIBE_REPLY", "subtype": "sync"}
     trace = run(
         tmp_path,

@@ -73,7 +73,7 @@ def test_faucets_crash_on_an_idle_timeout_is_minimized_on_one_machine(tmp_path: 
     assert result["certificate"]["clock"] == "real"
 
 
-def test_it_is_minimized_on_workers_that_have_never_seen_faucet(
+def test_faucets_crash_is_minimized_on_workers_that_have_never_seen_faucet(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     record_the_idle_timeout_crash(tmp_path / "crash.trace")

@@ -15,7 +15,7 @@ HOLE = Violation("blackhole", (Witness("no-entry", "switch 1", ""),))
 MASTERLESS = Violation("one-master", (Witness("no-master", "switch 2", ""),))
 
 
-def test_it_is_not_found_anew_after_another_has_stood_in_front_of_it(
+def test_a_passed_violation_is_not_found_anew_after_another_has_stood_in_front_of_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     found = []

@@ -20,7 +20,7 @@ def _deny_namespaces(folder: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PATH", str(folder), prepend=os.pathsep)
 
 
-def test_it_serves_only_its_owner_until_the_operator_chooses_to_have_no_sandbox(
+def test_a_farm_serves_only_its_owner_until_the_operator_chooses_to_have_no_sandbox(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     _deny_namespaces(tmp_path, monkeypatch)
@@ -41,7 +41,7 @@ def test_it_serves_only_its_owner_until_the_operator_chooses_to_have_no_sandbox(
         farm.stop()
 
 
-def test_it_does_not_listen_beyond_loopback(
+def test_a_farm_without_a_sandbox_does_not_listen_beyond_loopback(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     _deny_namespaces(tmp_path, monkeypatch)
@@ -61,7 +61,7 @@ def test_a_farm_whose_sandbox_has_worked_never_falls_back(tmp_path: Path) -> Non
     assert farm.config().worker.sandbox == "auto"
 
 
-def test_it_adds_no_setting_that_running_nodes_may_not_know(tmp_path: Path) -> None:
+def test_up_adds_no_setting_that_running_nodes_may_not_know(tmp_path: Path) -> None:
     farm = LocalFarm(tmp_path)
     farm.create_if_new()
     path = farm.config_folder / "coordinator.json"

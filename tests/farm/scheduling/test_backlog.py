@@ -51,7 +51,7 @@ def test_a_result_that_needed_only_faults_that_were_over_explains_no_other_failu
     assert _in_front(known, found("another bug", "write-lost")) == ["another bug"]
 
 
-def test_such_results_do_not_count_as_searches_in_vain() -> None:
+def test_results_that_needed_only_faults_that_were_over_are_no_searches_in_vain() -> None:
     guess, over = diagnosis(), replace(diagnosis(), earlier=("takeover",))
     done = [result("flood", job, first_guess=guess, diagnosis=over, lane="front") for job in "abcd"]
     assert _in_front(*done, found("next")) == ["next"]

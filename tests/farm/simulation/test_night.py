@@ -186,6 +186,7 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         # The flood costs less than three searches. Its samples end as matches, in a few replays.
         costs = sorted(job.replays for job in map(world.job, flood))
         assert len(duplicates) >= 49 and sum(costs) < 3 * costs[-1] < 120
+        assert sum(world.job(job).state == "duplicate" for job in flood) >= 57
         assert all(job.result is None and job.trace for job in duplicates)
         assert all(job.duplicate_of in flood for job in duplicates)
         assert all("never examined" in job.reason and not job.replays for job in duplicates)

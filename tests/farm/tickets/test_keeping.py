@@ -258,7 +258,7 @@ def test_an_issue_that_was_only_linked_by_mistake_stays_open(team: Team) -> None
     assert [each["state"] for each in team.github.issues] == ["open"] * 3
 
 
-def test_it_is_reopened_when_the_merge_is_undone(team: Team) -> None:
+def test_an_issue_that_a_merge_has_closed_is_reopened_when_that_is_undone(team: Team) -> None:
     team.set("a")
     team.set("b")
     team.run()

@@ -150,7 +150,7 @@ def test_a_request_that_is_slow_to_check_in_any_way_is_refused(
     assert (response.status_code, "to check" in response.text) == (400, True)
 
 
-def test_even_if_its_time_runs_out_while_a_finalizer_runs(
+def test_a_slow_request_is_refused_though_its_time_runs_out_while_a_finalizer_runs(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(vetting, "LONGEST_CPU_S", 0.05)
