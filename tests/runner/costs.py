@@ -20,7 +20,7 @@ _UNMEASURED = (
     "tests/farm/storage/ledger/test_server.py",
     "tests/targets/",
     "tests/deploy/",
-    "tests/docs/test_guides.py::test_its_commands",
+    "tests/docs/test_guides.py::test_a_pages_commands",
 )
 # These overload their cores on purpose, which would spoil a test beside them.
 _OVERLOADING = (
