@@ -138,6 +138,8 @@ def test_routers_are_not_blamed_for_a_route_that_their_hosts_script_may_set(
             "no-host-route",
         ),
         ("ip route add default via 192.168.1.1, sh /routes.sh", None),
+        ("ip r a default via 192.168.1.1, ip r a blackhole 100.64.2.0/24", "no-host-route"),
+        ("ip r a 100.64.2.0/24 via 192.168.1.1, ip r a unreachable 100.64.0.0/16", None),
         ("ip r a 172.16.0.0/12 via 192.168.1.1, ip r a 100.64.2.0/24 dev eth1", "not-forwarded"),
     ],
 )

@@ -37,6 +37,10 @@ _ROUTE_TO_A_LINK = re.compile(
     r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace) +(?P<prefix>[\da-fA-F]*[.:][\da-fA-F.:/]+) +dev +"
     r"(?P<interface>[\w.-]+) *(?:$|[;&|'\"])"
 )
+_DISCARDING_ROUTE = re.compile(
+    r"\bip +(?:-[46] +)?r\w* +(?:a\w*|replace) +(?:blackhole|unreachable|prohibit) +"
+    r"(?P<prefix>[\da-fA-F]*[.:][\da-fA-F.:/]+) *(?:$|[;&|'\"])"
+)
 _OLD_ROUTE = re.compile(
     r"\broute +(?:-[46] +|-A +inet6? +)?add +(?:-net +|-host +)?"
     r"(?P<prefix>default|[\da-fA-F.:/]+)(?: +netmask +(?P<mask>[\d.]+))? +"
@@ -127,6 +131,10 @@ class LabFile(NamedTuple):
             ("/".join(filter(None, it.group("prefix", "mask"))), it["gateway"])
             for it in _OLD_ROUTE.finditer(script)
         ]
+        routes += [
+            (it["prefix"], "::" if ":" in it["prefix"] else "0.0.0.0")
+            for it in _DISCARDING_ROUTE.finditer(script)
+        ]
         routes += [("default", str(labels["gateway"]))] if "gateway" in labels else []
         direct = (it for it in _ROUTE_TO_A_LINK.finditer(script) if it["interface"] in interfaces)
         try:
@@ -150,8 +158,9 @@ def _unread_command(node: LabNode) -> str:
     be secrets.
     """
     script = ";".join((f"{node.entrypoint} {node.cmd}", *node.exec))
+    read = (_ROUTE, _OLD_ROUTE, _ROUTE_TO_A_LINK, _DISCARDING_ROUTE)
     for command in map(str.strip, re.split(r"[;&|'\"\n]", script)):
-        is_read = any(each.search(command) for each in (_ROUTE, _OLD_ROUTE, _ROUTE_TO_A_LINK))
+        is_read = any(each.search(command) for each in read)
         if not (is_read or _WITHOUT_ROUTES.match(command)):
             return " ".join(command.split()[:2])
     return ""

@@ -83,7 +83,8 @@ class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
     """A host whose address the lab gives."""
 
     name: str
-    # The gateway for each prefix, which is "" for the host's own subnet.
+    # The gateway for each prefix, which is "" for the host's own subnet, and the unspecified
+    # address for a route that discards its packets.
     routes: dict[str, str] = {}
     ipv6: str = ""
     unread: str | UnsetType = UNSET  # a command of its own that may set further routes
@@ -92,7 +93,8 @@ class LabHost(Struct, frozen=True, forbid_unknown_fields=True):
         """The gateway, or the address itself if that is in the host's subnet."""
         covering = [it for it in self.routes if ip_address(address) in ip_network(it)]
         best = max(covering, key=lambda it: ip_network(it).prefixlen, default=None)
-        return best and (self.routes[best] or address)
+        hop = best and (self.routes[best] or address)
+        return hop if hop and not ip_address(hop).is_unspecified else None
 
     def has_no_route_to(self, address: str) -> bool:
         """A host for which the lab names no gateway of that family is taken to use its router."""
