@@ -578,6 +578,7 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [In a restored farm, a store of an earlier release hid a missing copy](bugs/an-old-store-hid-a-missing-copy.md)
 - [In a split made of partitions between pairs, the target's own invariants looked at nobody](bugs/a-split-left-nobody-to-judge.md)
 - [Junk that a workers' machine had written was never removed](bugs/junk-is-never-removed.md)
+- [The farm refused the failures of steered runs](bugs/the-farm-refused-steered-failures.md)
 - [A store that had moved away and back stayed shut out on its old disk](bugs/a-store-missed-its-own-return.md)
 - [Later results pushed a bug's return out of the check](bugs/later-results-pushed-a-return-out-of-the-check.md)
 - [Linked plugins were left out of a build](bugs/linked-plugins-were-left-out.md)

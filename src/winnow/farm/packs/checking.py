@@ -13,6 +13,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Record
 from winnow.trace.file import Cover, parse_cover, records_in
 from winnow.trace.hashing import blob_id
+from winnow.trace.seeds import STEERING
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 
@@ -29,7 +30,7 @@ def require_fuzzed_by(plans: Sequence[CampaignPlan], cover: Cover, is_their_buil
         raise BadInputError("no fuzzer made it")
     # No digest covers the fuzzer's commands.
     are_offered = {*header.target.fuzz_commands} <= {*target.fuzz_commands}
-    are_offered &= {seed.name for seed in header.seeds} <= {*target.drawn_seeds}
+    are_offered &= {seed.name for seed in header.seeds} <= {*target.drawn_seeds, STEERING}
     # Nor does a build's digest cover the build that its replicas begin as in an upgrade.
     is_their_build &= _old_digest_of(header.target) == _old_digest_of(target)
     if not (are_offered and is_their_build and header.topology in [it.topology for it in plans]):
