@@ -48,6 +48,8 @@ An easy search takes 35 to 60 worker-seconds, and a hard one 150 to over 400. Se
 
 **A replay was stopped twice a second.** Each coordinator has a claim for a night, and the share goes to the one that has the worker. Another that had been marked urgent stayed so, and pre-empted searches though no worker could go to it. One night lost 85 replays so. A simulated one had 582 such stops, and has 13 now.
 
+**Some failures that two bugs explain never got their replays.** Packs pass their checks in any order, and the listing of such failures went on from the last that it had seen. A simulated night left 3 of 110 unsorted for that.
+
 ## A bug that comes late
 
 `--late` switches bugs on at half-time, in one build. Kestrel had `tenth-move` and `stuck-handover` on for eight minutes, on four workers (seed 84311, once). Those made 62 of the 73 failures, and one failure stayed unsorted.

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from winnow.farm.model.jobs import Job
 from winnow.farm.nights.host import NightHost
-from winnow.farm.packs.counts import PackedClass
+from winnow.farm.packs.counts import PackedClass, read_counts
 
 _UNPACK_AT_ONCE, _CLASSES_AT_ONCE, _MOST_LISTED = 8, 4, 100
 # The night waits meanwhile, so a class whose traces lie far apart in a long log is passed over.
@@ -54,6 +54,9 @@ class Disputes:
         like, packs, due = packed.like, self._farm.packs, {asked for asked, _ in self._due}
         count: float = packed.count
         entry = self._listed.get(like.job, (0, 0))[1]
+        # Packs pass their checks in any order, so the next listing goes back to any that waits.
+        counts, _ = await read_counts(self._farm.storage.ledger, self._night.job)
+        first_uncounted = min((counts.read_up_to, *counts.unchecked))
         ids = packs.ids_in(self._night.job, [like.job.partition("-")[2]], entry)
         try:
             async with asyncio.timeout(_LISTING_S), aclosing(ids):
@@ -66,4 +69,4 @@ class Disputes:
                         break
         except TimeoutError:
             count = math.inf
-        self._listed[like.job] = count, entry
+        self._listed[like.job] = count, min(entry, first_uncounted)
