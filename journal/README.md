@@ -231,6 +231,7 @@ See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
 - [An independent check of fixes, seeds and evidence](a-check-of-fixes-seeds-and-evidence.md)
 - [An independent check of growth, matches and nights that make up for a loss](a-check-of-growth-and-matches.md)
 - [An independent check of faster fixes, labs and P4's mappings](a-check-of-fixes-labs-and-mappings.md)
+- [An independent check of reclaiming, evidence and rolling upgrades](a-check-of-reclaiming-and-upgrades.md)
 - [Sharing cores among tests](sharing-cores-among-tests.md)
 
 ## Designs that have been replaced

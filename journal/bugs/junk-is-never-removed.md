@@ -55,4 +55,6 @@ The costs are that junk takes room in the backup until the operator begins a new
 
 **On a real farm** of 24 workers, after a night, its labelling and four searches, 500 blobs of junk were added to 1,140. It moved those and three more, in 17 s with both backups: two logs of replays, and one small compressed blob, which looked like a shift's lesson. `winnow stores` and a new backup then missed nothing. The day's wait was set to 0 for that.
 
+**A second loss that it found.** Nothing keeps two farms from having one bucket and prefix, and a farm that has lost its server leaves its traces there. With two real farms, the command of one deleted the other's acknowledged trace. A mark of ownership in the bucket would not help, since farms of earlier releases write none. So the command refuses a farm with a bucket.
+
 **Tests.** `tests/farm/operate/test_reclaim.py`, on real stores. They replace an expected failure that wanted the retention to delete junk unasked.

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup_faults import a_trace, holders, submit, winnow
@@ -18,6 +19,7 @@ from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.storage.blobs.client import StoredBlobs
+from winnow.trace.errors import BadInputError
 
 pytestmark = pytest.mark.anyio
 
@@ -137,3 +139,11 @@ async def test_the_retention_spares_a_build_that_was_sent_again_after_an_interru
         registry = TraceRegistry(storage, Catalog(storage.ledger))
         await patiently(partial(registry.sweep, math.inf))
     assert await has_bundle(rig, bundle)
+
+
+async def test_nothing_is_reclaimed_from_a_bucket_since_another_farm_may_share_it(
+    tmp_path: Path,
+) -> None:
+    access = Rig(tmp_path / "farm").farm.config().store.access
+    with pytest.raises(BadInputError, match="another or an earlier farm"):
+        await reclaim.back_up_and_reclaim(replace(access, has_bucket=True), tmp_path / "saved")

@@ -59,6 +59,11 @@ class _UnclaimedNotes(Struct):
 
 
 async def back_up_and_reclaim(access: Access, folder: Path) -> tuple[Transfer, Reclaimed]:
+    if access.has_bucket:
+        raise BadInputError(
+            "nothing is reclaimed from a bucket, since what this farm's records do not name may be"
+            " the traces of another or an earlier farm (back up without --reclaim)"
+        )
     reclaimed = Reclaimed()
     transfer = await _one_round(access, folder, reclaimed, may_move=True)
     if reclaimed.moved:
