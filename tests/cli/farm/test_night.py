@@ -144,9 +144,10 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
     assert result["coverage"]["failures"]["duplicate"] >= 1
 
     # The next night in the folder knows the bug: its first failure needs no search. It may
-    # first finish a search that the interruption cut off, which says nothing either way.
+    # first finish a search that the interruption cut off, whose result then explains it too.
     earlier = "|".join(Path(trace).stem[:8] for trace in result["failures"])
-    known = "|".join(trace.stem[:8] for trace in (folder / "results").iterdir())
+    known = "|".join(trace.stem[:8] for trace in (folder / "failures").iterdir())
+    results = {trace: trace.read_bytes() for trace in (folder / "results").iterdir()}
     telling = f"Failure (?!(?:{earlier}) is done)[0-9a-f]+ is "
     with subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True) as night:
         assert night.stderr is not None
@@ -154,6 +155,7 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
         assert winnow(*command[1:]).returncode == 2, "two nights cannot share a folder"
         night.kill()
     assert re.search(f"is a duplicate of ({known})", ending)
+    assert all(trace.read_bytes() == data for trace, data in results.items()), "none is made again"
     # Nor does a night that was killed keep the one after it from ending on time.
     assert winnow(*command[1:], "--seconds", "1").returncode in (1, 4)
     assert len(list((folder / "failures").iterdir())) >= 3
