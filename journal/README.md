@@ -232,6 +232,7 @@ See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
 - [An independent check of growth, matches and nights that make up for a loss](a-check-of-growth-and-matches.md)
 - [An independent check of faster fixes, labs and P4's mappings](a-check-of-fixes-labs-and-mappings.md)
 - [An independent check of reclaiming, evidence and rolling upgrades](a-check-of-reclaiming-and-upgrades.md)
+- [An independent check of a lab, fixes and a night's entries](a-check-of-a-campus-lab-and-a-damping-controller.md)
 - [Sharing cores among tests](sharing-cores-among-tests.md)
 
 ## Designs that have been replaced
