@@ -1,6 +1,7 @@
 """The page that `winnow report` writes."""
 
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec import msgpack
@@ -12,8 +13,10 @@ from tests.report.examples import CRASH, HOSTILE, result_of, trace_of
 from winnow.cli.main import app
 from winnow.report.page.explanation import decode_explanation, explain
 from winnow.report.page.render import page_of
+from winnow.trace.events import Connection, Input
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.violation import Violation, Witness
 
 
 def report(data: bytes, folder: Path) -> str:
@@ -82,3 +85,28 @@ def test_an_explanation_survives_being_saved() -> None:
     told = explain(parse_trace(result_of(trace_of())))
     assert decode_explanation(msgpack.encode(told)) == told
     assert decode_explanation(b"\x80") is None
+
+
+def test_added_inputs_are_not_counted_among_those_of_the_original() -> None:
+    told = explain(parse_trace(result_of(trace_of())))
+    assert told.proof is not None
+    told = replace(told, proof=replace(told.proof, original_inputs=1, added_inputs=1))
+    assert "<b>1 input</b> of 1, and <b>1 added</b>" in page_of(told, "bug.trace")
+
+
+@pytest.mark.parametrize(("kind", "closes"), [("switch-down", True), ("switch-power-loss", False)])
+def test_a_connection_is_said_to_close_only_if_the_replica_is_told(kind: Any, closes: bool) -> None:
+    trace = trace_of(Line(kind, switch=3), CRASH)
+    records = list(trace.records)
+    after = 1 + next(at for at, each in enumerate(records) if type(each) is Input)
+    records[after:after] = [Connection(100_001, 3, replica, False) for replica in range(3)]
+    page = page_of(explain(replace(trace, records=records)), "bug.trace")
+    assert ("connection closes" in page, "looks open" in page) == (closes, not closes)
+
+
+def test_the_function_in_which_a_process_crashed_is_not_called_its_error() -> None:
+    trace = trace_of()
+    witness = Witness("exit", "main", "replica 0 exited with signal 11 (in main)")
+    violation = Violation("crash", (witness,), after_input=1, since_input=0)
+    trace = replace(trace, summary=replace(trace.summary, violation=violation))
+    assert "knows this crash by its stack" in page_of(explain(trace), "bug.trace")

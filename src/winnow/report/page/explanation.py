@@ -82,6 +82,7 @@ class Proof(Struct, frozen=True):
     doubt: str = ""  # why it may be another bug than the original's
     claim: str = ""  # what the replays show, and what they cannot
     repeat: int = 1  # for how many rounds it is played at most
+    added_inputs: int = 0  # which the original does not have
 
     @property
     def reproduced(self) -> int:
@@ -144,6 +145,7 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         certificate.doubt,
         " ".join(claim_in_words(certificate)),
         certificate.subsequence.repeat,
+        added,
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from winnow.diagnosis.route import entry_that_turns_back
 from winnow.protocols.southbound import type_of
-from winnow.report.why.happenings import Happening, ToldRun
+from winnow.report.why.happenings import Happening, ToldRun, connection_in_words
 from winnow.report.why.rows import Row, RowMaker, Said
 from winnow.report.why.suspects import updates_in
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
@@ -122,7 +122,7 @@ def _history(run: ToldRun) -> list[Change]:
         elif isinstance(record, Connection):
             # The connections that close at the end are the run's own tearing down.
             is_told = position <= (run.happenings[-1].position if run.happenings else 0)
-            text = f"connection {'opens' if record.is_open else 'closes'}"
+            text = connection_in_words(record, run.trace, position)
             switch = record.switch
             if is_told and suspects.is_at_a_switch(switch, text):
                 said = Said(f"switch {switch} → replica {record.replica}", text)

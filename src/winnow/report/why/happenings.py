@@ -77,6 +77,17 @@ class Happening(Struct, gc=False):
         return max(self.source, self.dest) if is_at_one else None
 
 
+def connection_in_words(change: Connection, trace: Trace, position: int) -> str:
+    """A power loss ends a connection only at the switch, and the replica is not told."""
+    if change.is_open:
+        return "connection opens"
+    earlier = (trace.records[at] for at in reversed(range(position)))
+    match next((each for each in earlier if type(each) is not Connection), None):
+        case Input(line=line) if line.do == "switch-power-loss" and line.switch == change.switch:
+            return "connection dies, but looks open to the replica"
+    return "connection closes"
+
+
 class Viewpoint:
     """What is learned from one failing trace and used for every run on its page: the numbers of the
     steps, which messages are heartbeats, the controller's source, and what the violation names.
@@ -189,7 +200,7 @@ class ToldRun:
             case Settle():
                 return Happening(*at, "settle")
             case Connection(switch=switch, replica=replica):
-                text = f"connection {'opens' if record.is_open else 'closes'}"
+                text = connection_in_words(record, self.trace, position)
                 self._handshakes[frozenset((switch, ~replica))] = _HANDSHAKE_MESSAGES
                 return Happening(*at, "connection", switch, ~replica, text, text)
             case StateChange(replica=replica):
