@@ -228,6 +228,7 @@ See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
 
 - [One word, one meaning](one-word-one-meaning.md)
 - [First tries, from the documents alone](first-tries.md)
+- [A reader's trial in three languages](a-readers-trial-in-three-languages.md)
 - [An independent check of fixes, seeds and evidence](a-check-of-fixes-seeds-and-evidence.md)
 - [An independent check of growth, matches and nights that make up for a loss](a-check-of-growth-and-matches.md)
 - [An independent check of faster fixes, labs and P4's mappings](a-check-of-fixes-labs-and-mappings.md)
