@@ -154,7 +154,8 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
         ending = next(line for line in night.stderr if re.match(telling, line))
         assert winnow(*command[1:]).returncode == 2, "two nights cannot share a folder"
         night.kill()
-    assert re.search(f"is a duplicate of ({known})", ending)
+    original = re.search(f"is a duplicate of ({known})", ending)
+    assert original and any((folder / "results").glob(f"{original[1]}*"))
     assert all(trace.read_bytes() == data for trace, data in results.items()), "none is made again"
     # Nor does a night that was killed keep the one after it from ending on time.
     assert winnow(*command[1:], "--seconds", "1").returncode in (1, 4)
