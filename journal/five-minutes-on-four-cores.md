@@ -66,3 +66,63 @@ No older rule could be deleted. The tables of effort and the deadline's rules fo
 
 [Doubling an outage](an-earlier-result.md#longer-outages) had been measured only in a model. `python -m bench.searching.outages` minimizes a real process that fails if a pause of 0.5 s meets its timer of 1.5 s.
 All five searches ended with a pause of 2 s and no repeat, after 88 to 142 replays, and each came back 20 times in 20. That process is a toy. No failure of a sample has yet needed it, and on a long trace of Osprey it wasted eight replays, so where starts are dear it now waits until the trace is short.
+
+## Fresh seeds
+
+Each search had four cores and 300 s, with its strong faults. An audit is ten replays with only the recorded bug on and **idle time skipped**, and two on the correct build if there is one.
+
+These 24 failures, of seeds 9001 and up, were searched on a quiet machine of 32 cores, eight at a time. The builds took turns three times, with other failures each time. The newer has other changes to replay too.
+
+| | `e5950e67`: good; median seconds to the first result | `bfaeb293` |
+|---|---|---|
+| Gannet `listed-then-gone` | 3 of 3; 76 | 3 of 3; 79 |
+| `orphan-node` | 3 of 3; 168 | 3 of 3; 133 |
+| `vanished-predecessor` | 3 of 3; 171 | 3 of 3; 135 |
+| `watch-gap` | 1 of 2; 160 | 1 of 2; **237** |
+| **Gannet** | 10 of 11; 161 | 10 of 11; 131 |
+| Osprey `early-repair` | 3 of 3; 42 | 3 of 3; **52** |
+| `inherited-key` | 3 of 3; 114 | 3 of 3; 84 |
+| `late-watch` | 3 of 3; 95 | **2 of 3**; 95 |
+| **Osprey** | 9 of 9; 95 | **8 of 9**; 84 |
+| Those seven bugs, weighted alike | 93% | **88%** |
+| Tern | 2 of 4 | **1 of 4** |
+
+**Results come sooner, and no more of them are good.** The newer build has two good results fewer, which so small a sample cannot tell from chance. The aim of 90% is not met.
+The fuzzer had 110 s to find these failures, and found none of `stale-reply`, `reborn-node` or `unsent-delete`. So this draw is easier than the one that gave 79%, and the two figures cannot be compared.
+
+Each of the newer build's 19 results of Gannet and Osprey came back with only its recorded bug on, so **none is of another bug**. Two state a doubt all the same, as they did with the older build. With [the 43 searches before](real-stacks-measured.md#fresh-seeds), that makes 63. Seven of those had `watch-gap` off, so **56 had all bugs on**, and they were not drawn equally from all bugs.
+
+These others were searched once, by the builds from `30f6b539` to `eae2ca01`, on a busy machine. Faucet, OVSDB and FRR have no correct build, and their bugs no labels. The failures of FRR may all be of one bug.
+
+| | Good | Events | Seconds to the first result |
+|---|---|---|---|
+| Plover: `cleared-backlog`, `forgotten-script` | 2 of 2 | 4, 3 | 22, 48 |
+| Three-replica Faucet | 2 of 4. A third was certified, and not audited | 5, 6; 6 | 150, 212; 213 |
+| FRR, `unguarded.toml` | 4 of 4 | 2 each | 48, 50, 54, 103 |
+| OVSDB's Raft | 1 of 1 | 6, which repeat | 273 |
+| Tern | **0 of 4** | one of 42 | 249 |
+
+Faucet's earlier two searches had no certificate. The aims of 30 and 15 failures for each controller were not reached, for lack of cores.
+
+## The cause of each miss
+
+These are read from each search's line, but for Faucet's. Nothing was changed because of Tern's.
+
+| Miss | What it shows |
+|---|---|
+| Gannet 9106, `watch-gap`, with both builds | Nearly every strong fault ended in another violation. A guess of 64 inputs hit late |
+| Osprey 9125, `late-watch` | The strong fault that hit for the older build missed. Its result had to repeat there, so **the fewer rounds of a first guess are the likely cause.** A cut was then certified, and came back 3 times in 5 |
+| Faucet 9002 | No strong fault fitted. The cuts came from 51 inputs to 21, with a rate near one half and 15 to 25 s for a replay. Its batch needs over 150 s |
+| Tern 9004, `quiet-heir` | Its search and audit had not both ended after 385 s, when the bench stopped them. It counts as a miss. The older build had a good result at 279 s |
+| Tern 9002 and 9008, `lost-wakeup`; 9025, `closed-channel` | No hit in 24 to 34 replays. In 9002 other violations ended most. The older build had a few hits of 9025 |
+| Tern 9010, `quiet-heir` | 28 inputs hit, and four of their batch's five replays were refused as another bug |
+| Tern 9011, `twin-connection` | The cuts reached 14 inputs, too late for a batch |
+| Tern 9016, `quiet-heir` | The first hit had 51 inputs, and the result 42 events |
+
+Two good results came much later than before. One replay of Gannet 9103 missed, and a trace that has missed gets no early result. In Osprey 9104 several hits were refused as another bug, which none was with the older build. We did not find out why.
+
+## What stands in the way now
+
+- Four cores pay for 30 to 60 replays of such a stack, and a long first hit needs more cuts than that. Only cheaper replays, or several candidates on one start, would change it.
+- A cut that another bug ends early counts as a miss, though it says nothing of its inputs. On Gannet 8002 that was so for a quarter of the cuts.
+- What counts as the same bug is [as strict as it was](real-stacks-measured.md#both-errors-of-the-same-bug).
