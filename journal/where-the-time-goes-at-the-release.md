@@ -36,6 +36,20 @@ Winnow was at `93ba5688`, with TLS, in three zones: 75 workers' machines of 8 co
 3. **The waits between tasks grew** from 6 to 8 s of a slow job to 7 to 18 s. They were longest in the run in which most was stolen from the coordinators.
 4. **The fixed costs did not fall.** The first replay starts after 5 to 7 s.
 
+## 10 GB of uploads a minute
+
+Four clients on one machine sent 3,890 full-size traces in 62 s, once. None failed, and a sample of 200 came back whole. **Half were acknowledged within 1.7 s, and 99% within 4.7 s, where the aim is 1.** The slowest took 6.5 s. So the rate is held, but not the second. That was at the very end, with 144 workers left, which were busy with replays.
+
+## The nights
+
+The nights that followed have an entry of their own. They showed three things of the farm:
+
+- **The stores nearly ran out of room.** The five runs had left 5 GiB on four of them, so the 5,755 uploads were deleted during the first night.
+- That night lost a zone after 168 s, and ended 6 s late. It lacked one failing trace, and its verdict said so.
+- **Jobs of replays hardly ran while four nights' searches overfilled 144 workers.** At one look 206 were queued and 3 running, beside 113 searches. They ran once the searches were cancelled. The cause was not looked for.
+
+All of this took 314 core-hours.
+
 ## The first run of the blind mix
 
 **The time, beside the limit**
