@@ -45,8 +45,8 @@ Four clients on one machine sent 3,890 full-size traces in 62 s, once. None fail
 The nights that followed have an entry of their own. They showed three things of the farm:
 
 - **The stores nearly ran out of room.** The five runs had left 5 GiB on four of them, so the 5,755 uploads were deleted during the first night.
-- That night lost a zone after 168 s, and ended 6 s late. It lacked one failing trace, and its verdict said so.
-- **Jobs of replays hardly ran while four nights' searches overfilled 144 workers.** At one look 206 were queued and 3 running, beside 113 searches. They ran once the searches were cancelled. The cause was not looked for.
+- That night lost a zone after 168 s, and ended 3 s late. It lacked one failing trace, and its verdict said so.
+- **Jobs of replays hardly ran while four nights' searches overfilled 144 workers.** At one look 206 were queued and 3 running, beside 113 searches. They ran once the searches were cancelled. By the code of `admission.py`, such a farm has room for 64 jobs, a night's searches are let in beyond that, and replays get only the room that is left. That was not confirmed by a test, and nothing was changed.
 
 All of this took 314 core-hours.
 
