@@ -38,6 +38,7 @@ from winnow.farm.client import Client
 from winnow.farm.intake.shapes import CampaignRequest, NightRequest
 from winnow.farm.model.jobs import Job
 from winnow.night.topologies import with_smaller
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -88,7 +89,10 @@ def _run(
     jobs = {job.job: job for job in client.jobs() if job.target == target.name}
     listed = []
     for bug in (bug for bug in client.bugs().bugs if bug.target == target.name):
-        failures = client.bug(bug.bug).failures[::-1]
+        try:
+            failures = client.bug(bug.bug).failures[::-1]
+        except BadInputError:  # the last failure of an unsorted pile has just been sorted
+            continue
         packed = [(client.status(it.job), it.count) for it in failures if it.is_packed]
         listed.append(Listed(bug, [jobs[it.job] for it in failures if it.job in jobs], packed))
     for job in _open_jobs(client, target):
