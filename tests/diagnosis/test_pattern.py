@@ -185,4 +185,5 @@ def test_a_frame_that_may_be_lost_for_two_reasons_is_one_bug_only_after_the_same
     both = replace(stale, circumstances=("same-thing-changing", "takeover"))
     assert entries(race) == entries(replace(stale, circumstances=("takeover",))) == 1
     assert entries(both) == entries(replace(race, harm="no-entry")) == 2
+    assert entries(replace(stale, circumstances=("replica-restart",), repeats=3)) == 2
     assert entries(replace(both, invariant="loop", harm="loop")) == 1

@@ -76,8 +76,10 @@ def is_listed_by_its_road(found: Diagnosis) -> bool:
     if found.invariant == "crash":
         return not found.stack
     has_one_reason = found.disputed or _has_lost_a_role(found) or _is_by_a_timer(found)
-    has_changed_again = found.has_long_history or "same-thing-changing" in found.circumstances
-    has_two = has_changed_again and bool(_faults_beside(found) or not _is_stale(found))
+    is_a_race = found.has_long_history or "same-thing-changing" in found.circumstances
+    # A fault can hold a race open for so long that the controller seems to have rested.
+    has_two = bool(_faults_beside(found)) and (is_a_race or _is_repeated(found))
+    has_two |= is_a_race and not _is_stale(found)
     return is_a_common_harm(found) and has_two and not has_one_reason
 
 
@@ -126,6 +128,11 @@ def _is_by_a_timer(found: Diagnosis) -> bool:
     return found.course == "undone" or (found.has_long_history and len(set(found.said or ())) > 1)
 
 
+def _is_repeated(found: Diagnosis) -> bool:
+    """A link must have failed before it can come back, so that is not yet a repetition."""
+    return found.repeats > 1 + found.news.endswith("-up")
+
+
 def _faults_beside(found: Diagnosis) -> list[Circumstance]:
     """A switch's failure or reboot breaks its connections, which is then no fault of its own."""
     implied = {"reconnection"} if found.news.startswith("switch") else set()
@@ -160,7 +167,6 @@ def _weaker_explanation(found: Diagnosis, faults: list[Circumstance]) -> object:
     """
     if faults or "same-thing-changing" in found.circumstances:
         return "same-thing-changing" in found.circumstances
-    # A link must have failed before it can come back, so that is not yet a repetition.
-    if found.repeats > 1 + found.news.endswith("-up"):
+    if _is_repeated(found):
         return "repeated"
     return [each for each in found.circumstances if each != "reconnection"][:1] or found.earlier

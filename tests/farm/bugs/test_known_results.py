@@ -73,6 +73,11 @@ def test_a_result_joins_another_pattern_only_on_evidence_beyond_its_harm(
     assert joined == (pattern_of(one) if are_one else None)
 
 
+def test_a_longer_stray_in_another_entry_keeps_no_result_from_its_plainest_kin() -> None:
+    stray = result("c", replace(RACE, circumstances=("replica-restart",)), 6)
+    assert entry_for(knowing(result("a", RACE), stray), result("b", HELPED, 5)) == pattern_of(RACE)
+
+
 def test_the_same_logged_steps_join_no_two_results_in_a_takeover() -> None:
     both = replace(RACE, circumstances=("same-thing-changing", "takeover"))
     assert entry_for(knowing(result("a", both, 4)), result("b", both, 5)) is None

@@ -83,15 +83,17 @@ class KnownResults:
     def entry_for(self, job: Job, found: Diagnosis, road: str) -> str | None:
         """The pattern of the entry that this job's result should join, if it is not its own.
 
-        A result joins only kin of its own build.
+        A result joins only kin of its own build, and goes by the plainest of those. Otherwise one
+        stray result in another entry would leave all later ones in doubt.
         """
         if joined := self._joined.get(_kind_of(job, found, road)):
             return joined
         if self.is_listed(job, pattern_of_result(found, road)):
             return None
         alike = self._of_violation(job)
-        kin = (it for it in alike if are_kin(it.diagnosis, found, has_same_inputs=it.road == road))
-        return self.the_entry_of(job, kin)
+        kin = [it for it in alike if are_kin(it.diagnosis, found, has_same_inputs=it.road == road)]
+        fewest = min((len(each.trigger) for each in kin), default=0)
+        return self.the_entry_of(job, (each for each in kin if len(each.trigger) == fewest))
 
     def the_entry_of(self, job: Job, results: Iterable[KnownResult]) -> str | None:
         """The one pattern under which all these are listed, unless that is muted. A wrong guess
