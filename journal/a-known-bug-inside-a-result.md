@@ -44,15 +44,17 @@ Each night had four workers on four cores, which also ran the stores and coordin
 | Heron, 9 minutes, the same; three of seven results were not labelled in time | 84211 | 58 | 4 | 5; 0 | 52% | 97 to 260 s |
 
 **The list is no more complete than before, and the aims are missed.** The first results come about three times sooner, since searches no longer wait for an opening of 600 worker-seconds, which was 150 s here. But there are fewer failures to choose from, and the night then goes to a few hard searches.
-An easy search takes 35 to 60 worker-seconds, and a hard one 150 to over 400. Seven minutes have 1,680 in all. We first gave all searches three workers together, and a lone search then spent them on replays that proved needless. Now each takes one worker from the fuzzing.
+An easy search takes 35 to 60 worker-seconds, and a hard one 150 to over 400. Seven minutes have 1,680 in all. We first gave all searches three workers together, and a lone search then spent them on replays that proved needless. Now each takes one worker from the fuzzing, and the commonest mistake goes first. That was not measured apart.
 
-**A replay was stopped twice a second.** Each coordinator has a claim for a night, and the share goes to the one that has the worker. Another that had been marked urgent stayed so, and pre-empted searches though no worker could go to it. One night lost 85 replays so. A simulated one had 582 such stops, and has 13 now.
+**To list a result before it is polished was not tried.** In eight finished searches, the final inputs had first hit after 116 of 571 replays. The rest show that each input is needed, make the race dependable and certify it. So there is much to gain, but a needless fault changes the pattern, and its entry would be announced and stay.
+
+**A replay was stopped twice a second.** Each coordinator has a claim for a night, and the share goes to the one that has the worker. Another that had been marked urgent stayed so, and pre-empted searches though no worker could go to it. One night had 85 replays pre-empted, most of them in such runs. A simulated one had 582 such stops, and has 13 now. The nights in the table were made before this was mended.
 
 **Some failures that two bugs explain never got their replays.** Packs pass their checks in any order, and the listing of such failures went on from the last that it had seen. A simulated night left 3 of 110 unsorted for that.
 
 ## A bug that comes late
 
-`--late` switches bugs on at half-time, in one build. Kestrel had `tenth-move` and `stuck-handover` on for eight minutes, on four workers (seed 84311, once). Those made 62 of the 73 failures, and one failure stayed unsorted.
+`--late` switches bugs on at half-time, in one build. Kestrel had only `tenth-move` and `stuck-handover` on at first, in a night of eight minutes, on four workers (seed 84311, once). Those made 62 of the 73 failures, and one failure stayed unsorted.
 
 | From half-time | Failures | From its first failure to its entry | From the moment it came on |
 |---|---|---|---|
@@ -63,3 +65,28 @@ An easy search takes 35 to 60 worker-seconds, and a hard one 150 to over 400. Se
 
 **The question.** Four cores get a dozen results in a night, and the spare and mixed entries came from a tail that took 122. Does an entry still mix two bugs, how many results does a part place, and what does listing by inputs cost in entries?
 And what are the figures for Heron, Osprey, Gannet and a late bug, once a farm can pay for the first result of each bug?
+
+All five nights ran once, at `93ba5688`, which still passed over packs that were checked late. The first had 600 workers, and lost a zone after 168 s. The other four then shared 144 workers, beside its labelling.
+
+| Six minutes | Seed | Failures | Results; labelled | Bugs listed | Entries | Unsorted | From a bug's first failure to its entry |
+|---|---|---|---|---|---|---|---|
+| Kestrel, on 400 switches | 84501 | 3,855 | 129; **29** | 10 of 10 | **31** | **5.8%** | 14 to 71 s |
+| Kestrel, with two late bugs | 84502 | 784 | 13; 10 | **8 of 10** | 10 | **27%** | 23 to **198 s** |
+| Heron | 84503 | 919 | 16; 10 | **7 of 8** | **10** | **47%** | 71 to **194 s** |
+| Osprey | 84504 | 180 | 12; 12 | **3 of 4** | **5** | **37%** | 142 to **181 s** |
+| Gannet | 84505 | 68 | 3; 2 | **1 of 7**, and a crash with no label | **3** | **94%** | 180 s |
+
+The first night ended 3 s late, and lacked one failing trace. Its 5.8% is of the verdict. The benchmark then crashed on a pile that emptied as it was read, so its list is of 3.5 minutes later, and had 28 entries at the verdict.
+All results verify. The time for labels ran out after one result of each entry, but for Osprey's, and none was tried on the correct build. **So only Osprey's labels show that no entry mixes two bugs.** By their inputs, two of Kestrel's did: each had `lost-update` with a fault that hid its race, beside `takeover-gap` or `stuck-handover`.
+
+- **A part placed nine results,** under `tenth-move` and `stuck-handover`. They had four patterns.
+- **`lost-update` had 13 entries.** Five are the link that stays out of use. The others should have joined by the steps that the controller logged. But once one such result was in a mixed entry, each later one was kin of two entries, and so of none. Listing by inputs then gave each its own.
+- **Heron's crash was matched 60 times,** at a median of 5 worker-seconds. It had three entries, and 191 of its failures were still unsorted.
+- **Of the two late bugs, one was listed.** `leaked-grant`, whose violation was new, took 50 s. `takeover-gap` has the violation of two commoner bugs. Six failures that look like it came from 27 s after it was switched on, and five of those still waited for a place behind older searches at the end.
+
+Two rules were changed after that night. A result goes by its plainest kin, and any repeated change beside a fault is listed by its inputs. **The same results then make 24 entries, and those two no longer mix.** The first change alone makes 23. That is no fresh figure.
+Seven labelled results so join `lost-update`, and all seven are of it. The other controllers' lists stay as they are.
+
+## What is left
+
+The aim of 1.25 entries a bug is missed for the fifth time. Of the 14 spare entries, most are one result of a known bug under an odd fault, or its harm the other way round. We know no experiment that places those, short of a fix.
