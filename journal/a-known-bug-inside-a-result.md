@@ -43,7 +43,7 @@ Each night had four workers on four cores, which also ran the stores and coordin
 | and one worker for each search | 84111 | 45 | 3 | 3; 0 | 71% | 55 to 124 s |
 | Heron, 9 minutes, the same; three of seven results were not labelled in time | 84211 | 58 | 4 | 5; 0 | 52% | 97 to 260 s |
 
-**The list is no more complete than before, and the aims are missed.** The first results come about three times sooner, since searches no longer wait for an opening of 600 worker-seconds, which was 150 s here. But there are fewer failures to choose from, and the night then goes to a few hard searches.
+**The list had three bugs where it had four before, and the aims are missed.** The first results come about three times sooner, since searches no longer wait for an opening of 600 worker-seconds, which was 150 s here. But there are fewer failures to choose from, and the night then goes to a few hard searches.
 An easy search takes 35 to 60 worker-seconds, and a hard one 150 to over 400. Seven minutes have 1,680 in all. We first gave all searches three workers together, and a lone search then spent them on replays that proved needless. Now each takes one worker from the fuzzing, and the commonest mistake goes first. That was not measured apart.
 
 **To list a result before it is polished was not tried.** In eight finished searches, the final inputs had first hit after 116 of 571 replays. The rest show that each input is needed, make the race dependable and certify it. So there is much to gain, but a needless fault changes the pattern, and its entry would be announced and stay.
@@ -79,8 +79,8 @@ All five nights ran once, at `93ba5688`, which still passed over packs that were
 The first night ended 3 s late, and lacked one failing trace. Its 5.8% is of the verdict. The benchmark then crashed on a pile that emptied as it was read, so its list is of 3.5 minutes later, and had 28 entries at the verdict.
 All results verify. The time for labels ran out after one result of each entry, but for Osprey's, and none was tried on the correct build. **So only Osprey's labels show that no entry mixes two bugs.** By their inputs, two of Kestrel's did: each had `lost-update` with a fault that hid its race, beside `takeover-gap` or `stuck-handover`.
 
-- **A part placed nine results,** under `tenth-move` and `stuck-handover`. They had four patterns.
-- **`lost-update` had 13 entries.** Five are the link that stays out of use. The others should have joined by the steps that the controller logged. But once one such result was in a mixed entry, each later one was kin of two entries, and so of none. Listing by inputs then gave each its own.
+- **Parts placed six results of another harm** under `tenth-move` and `stuck-handover`. Three more, which are loops, were placed by a part or by a walk. The nine had four patterns.
+- **`lost-update` had 13 entries.** Four are the link that stays out of use. Seven others should have joined by the steps that the controller logged. But once one such result was in a mixed entry, each later one was kin of two entries, and so of none. Listing by inputs then gave each its own.
 - **Heron's crash was matched 60 times,** at a median of 5 worker-seconds. It had three entries, and 191 of its failures were still unsorted.
 - **Of the two late bugs, one was listed.** `leaked-grant`, whose violation was new, took 50 s. `takeover-gap` has the violation of two commoner bugs. Six failures that look like it came from 27 s after it was switched on, and five of those still waited for a place behind older searches at the end.
 
