@@ -116,6 +116,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Real routers, with Winnow as the wire](routers.md)
 - [Links that carry every frame, and routers that are judged by real packets](routers-on-real-links.md)
 - [Running the lab that a team already has](running-a-teams-lab.md)
+- [An hour of each fabric, and what its failures were](an-hour-of-each-fabric.md)
 - [Lossy links](lossy-links.md)
 - [Hosts on a target's own data plane](hosts-on-a-targets-own-data-plane.md)
 - [What the documents admitted at 8c64a323: nights, the list of bugs, and standstills](admitted-at-8c64a323-nights.md)

@@ -34,4 +34,6 @@ On `tree:3`, with Debian's OVN 23.03 and Geneve between three chassis:
 | `tcp.src == 22` | `isolation` | 8.1 |
 | `tcp.dst >= 22` | `blackhole` | 6.9 |
 
+Fuzzing it in real time for 150 s was clean, with 61 inputs. No failure of it has been minimized.
+
 A forwarder that polls, as with DPDK, never sleeps, and gets no verdict. So does one that hands a packet to another process, if that sends it on. Stateful ACLs are judged only by a flow's first packet.

@@ -21,3 +21,5 @@ Segments of TCP, and the frames between emulated switches, are all of one sort. 
 ## When it is judged
 
 No protocol promises anything while its neighbour comes and goes at random. So nothing is judged until `link-up`, as with a slow channel, and the fuzzer ends the fault before its next settle. A search tries `link-down` and `link-silent` in its place.
+
+[Five fabrics](an-hour-of-each-fabric.md) were fuzzed with it for over half an hour each. It brought no false alarm, and found no bug of its own.

@@ -125,3 +125,37 @@ A scripted failure of two inputs on `leaf-spine:400`, of Petrel with one replica
 - The aims were an hour of clean fuzzing, and good results for 90% of 20 fresh failures. The counts above are far smaller, and 7 of 9 is less than that.
 - Winnow spent 2 ms on each read of a gRPC connection under the profiler, 40% of it in `h2`. That is what a large network with short timeouts meets first.
 - Action profiles, and so ECMP, cannot be mapped. A gNMI device has no addresses, so no next hop can be one.
+
+## Twenty fresh failures
+
+The first ten searches of a fresh set (seeds 81001 up, at e5950e67, on one busy core for 240 s) gave **4 good results,** so the 7 of 9 above had been luck. One result was even of the other bug.
+
+| What went wrong | What was changed |
+|---|---|
+| A failure of `hopeful-cache` got a result of `lost-wakeup`. Its reboot lay before a settle, so the rule for a lost write passed it over, and offered a held one | A break counts until the controller calls again. If a suspect had one, no held write is offered |
+| A held write hit, but with other harm. The rule held all switches' writes, and left out the outages that were in force | It first holds the write of one suspect alone, in the recorded network, while all later changes come |
+| A lost write did no harm by itself | It is also tried in the recorded network |
+
+Each form was replayed once on the failures of that set, so these figures are tuned. Some form hit for 4 of 10 failures of `lost-wakeup` before the change, and for 7 after it. For `hopeful-cache` it was 5 of 11 and 9 of 11. The three of `lost-wakeup` that are left seem to need a write that was planned between two reports of one change.
+
+The figures below are from new seeds (82001 up), at 721868f1: `bench.found minimize --cores-each 1 --options='--max-seconds 180'`, and then `audit`, which is 20 replays in real time with only the recorded bug on, and three with none. That is a seventh of the usual four cores for 300 s.
+
+| | Failures | Certified | Good | Median time of those that do not repeat |
+|---|---|---|---|---|
+| Petrel | 7 | 6 | 6 | 74 s |
+| Fulmar | 13 | 11 | 7, of which one repeats | 36 s |
+
+So **13 of 20 are good, where the aim was 18.** Twelve do not repeat. Each of those came back in 20 of 20 replays, and has 4 to 6 events. Five results repeat, and have 7 to 12 events and up to 18 rounds. One of them passed its audit, with 20 of 20. The others' audits take minutes each and were not finished, so they are not counted. Petrel has only 7 failures because half of its runs found none in 90 s.
+Of the misses, one is `deposed-write`, whose 1,427 inputs had their first hit as the time ran out. No stronger fault fits that bug. Of the five that repeat, the two that we read had accidents that no rule knows: a write into a half-open connection, and a race at the manager's start.
+
+`winnow fixed` was run on one result of `hopeful-cache`, against the correct Fulmar, on three cores that each ran a fuzzer too. It had **no verdict after 16 minutes** and 684 replays, while its estimate grew from 384 to 886.
+
+### On 400 switches
+
+With one replica and all its bugs on, the fuzzer broke Petrel on `fat-tree:400,hosts=8` after 16 inputs and 18 s. A farm with one worker, all on one core, certified 3 inputs and 5 orderings on 70 switches, after 91 replays and 20 minutes. `winnow verify` accepts that. With three replicas on shared cores, the run was starved at its start, and had no verdict.
+
+## Action profiles
+
+They were left unmapped because an emulated switch gave one answer for a frame. Now that [every way of a hash](every-way-of-a-hash.md) is judged, each live member of a group, or of an entry's own set, is one such way. Members are looked up when a frame passes, since they can change under an entry. A group with no live member does nothing, which the specification leaves open. No real controller's profile has been run.
+
+`winnow init --from` takes a P4Info. It guesses the fields by their usual names, and puts tables with priorities first. It guesses no action, since a wrong guess would give false verdicts, and an unmapped action gives none.

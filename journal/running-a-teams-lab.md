@@ -44,11 +44,11 @@ A shipped case showed a false alarm on the way: `prepare` made a router's VXLAN 
 
 Two more faults were Winnow's. `vtysh` wrote its history into the home folder, which Winnow took for a file that is shared with the machine. A failure then lost its verdict, and its whole run was played again in real time. A node's own files no longer count. And an independent check found a false pass: a host whose routes did not cover its addressee was taken to use its router. Only one with no gateway at all now is.
 
-Lossy links were not built. They need a new kind of input, whose losses a replay must repeat. Nor were hosts on a target's own data plane, as OVN's ACLs need.
+[Lossy links](lossy-links.md) and [hosts on a target's own data plane](hosts-on-a-targets-own-data-plane.md) came later.
 
 ## What fuzzing found
 
-Runs of a minute each, on one core, on `leaf-spine:4` and `ring:4`, or on a lab. That is far from the hour for each fabric that we wanted.
+Runs of a minute each, on one core, on `leaf-spine:4` and `ring:4`, or on a lab. [The hour for each fabric](an-hour-of-each-fabric.md) came later.
 
 | Fabric | Minutes | Failures |
 |---|---|---|
