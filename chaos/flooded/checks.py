@@ -41,11 +41,10 @@ def every_trace_is_kept_and_counted(team: Caller, night: str, watch: OutboxWatch
         yield f"J60: night {night} has lost {sorted(lost - watch.destroyed)}"
     if len({hashes[it] for it in packed}) < len(packed) or len({*with_jobs}) < len(with_jobs):
         yield f"J60: night {night} lists a trace twice"
-    listed = sum(bug["failures"] for bug in team.json("/v1/bugs")["bugs"])
-    submitted = sum(job["kind"] == "minimize" and not job.get("part_of") for job in team.jobs())
     counts = {
         "its bugs": sum(count for _, count in report["bugs"]),
-        "the list of bugs": listed - submitted,
+        # A packed trace that has been submitted by its id still counts once.
+        "the list of bugs": sum(bug["failures"] for bug in team.json("/v1/bugs")["bugs"]),
     }
     for where, count in counts.items():
         if count != len(kept):
