@@ -1,17 +1,19 @@
 """A result claims no more than was shown, and has what makes its bug dependable."""
 
-from dataclasses import replace
+import random
+from dataclasses import dataclass, replace
 
 import pytest
 from msgspec.structs import replace as replace_field
 
 from bench.searching.model import SkippingRun
-from tests.minimize.planted import RECORDED, Bug, Run
+from tests.minimize.planted import GRACE_S, RECORDED, Bug, Run
 from tests.minimize.test_search import result_of
 from winnow.minimize.entries import Ended, Started
+from winnow.minimize.outline import Outline
 from winnow.minimize.search import Search
 from winnow.minimize.workbench import Workbench
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import Attempt, Gap, Subsequence
 
 CAUSE = (2, 7, 8)
 BUG = Bug(10, (frozenset(CAUSE),), round_s=1.5)
@@ -133,3 +135,31 @@ def test_a_time_limit_allows_for_the_slowest_replay_of_a_result_that_repeats() -
 
         results += run.until(mind_the_time).ledger.best is not None and run.now_s <= 700
     assert results >= 9
+
+
+@dataclass(frozen=True)
+class Window(Bug):
+    """Its last input must come 2 to 2.4 s after its first. Each takes a tenth of a second, and the
+    recording waited 0.3 s more.
+    """
+
+    def outline(self) -> Outline:
+        outline = super().outline()
+        slow = (replace_field(it, at_s=0.4 * it.number, wait_s=0.3) for it in outline.inputs)
+        return replace_field(outline, inputs=tuple(slow), end_s=0.4 * self.inputs + GRACE_S)
+
+    def true_rate(self, subsequence: Subsequence) -> float:
+        gaps_s = {gap.before: gap.seconds for gap in subsequence.gaps}
+        apart_s = sum(max(0.1, gaps_s.get(number, 0.0)) for number in subsequence.inputs[1:])
+        return super().true_rate(subsequence) * (1.999 < apart_s < 2.4)
+
+
+@pytest.mark.parametrize("slots", [1, 15])
+def test_inputs_that_only_fill_up_a_window_in_time_give_way_to_a_wait(slots: int) -> None:
+    """The first hit lies at the window's edge, so it needs the time of every one of its inputs."""
+    run = Run(Window(8, (frozenset([0, 7]),), 1, orderings_of_each_input=0), 1, slots)
+    at_the_edge = Subsequence((0, 3, 4, 5, 6, 7), gaps=(Gap(3, 1.6),))
+    run.search.record(Started(0, at_the_edge))
+    run.search.record(Ended(0, run.bug.attempt(at_the_edge, random.Random(1))))
+    best = run.until().ledger.best
+    assert best and best.subsequence.inputs == (0, 7)

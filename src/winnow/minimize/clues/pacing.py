@@ -5,15 +5,16 @@ timer to fire, inputs that do nothing but pass the time would stay in the result
 wait that takes their place.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Gap, Subsequence
-from winnow.replay.graph import END
+from winnow.replay.graph import END, Edge
 
 _SHORTEST_GAP_S = 0.05
 # On a busier machine, inputs take longer than they did in the recording. So a gap that replaces
@@ -114,6 +115,25 @@ class Pacing:
             later = (each for each in kept if gap.before != END and each >= gap.before)
             seconds[next(later, END)] += gap.seconds
         return tuple(Gap(before, round(seconds[before], 2)) for before in sorted(seconds))
+
+    def gaps_in_place_of(
+        self, lead: Subsequence, gone: int, orderings: Iterable[Edge]
+    ) -> tuple[Gap, ...]:
+        """Returns waits with which the neighbours of the input `gone` stay just as far apart.
+
+        Each step from one input to the next lasts as long as its wait, or else as long as the
+        network took to settle. A bug may need all of that time, and yet not bear much more.
+        """
+        at, gaps_s = lead.inputs.index(gone), {gap.before: gap.seconds for gap in lead.gaps}
+        waits_s = {edge.line: edge.seconds for edge in orderings if edge.rule == "wait"}
+        steps = self._steps_of(lead)[at : at + 2]
+        total_s = sum(
+            max(gaps_s.pop(it, 0.0), waits_s.get(it, 0.0), busy_s - self.inputs[it].wait_s)
+            for _, it, busy_s in steps
+        )
+        if total_s >= _SHORTEST_GAP_S:
+            gaps_s[steps[-1][1]] = math.ceil(100 * total_s) / 100
+        return tuple(Gap(*each) for each in sorted(gaps_s.items()))
 
     def _find_steps(self, lead: Subsequence) -> list[tuple[int | None, int, float]]:
         """Lists each input of a trace with the next, and with the seconds between them."""
