@@ -49,6 +49,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Rounds, and a bounded ending](rounds-and-a-bounded-ending.md)
 - [An earlier result](an-earlier-result.md)
 - [Fewer replays in a row](fewer-replays-in-a-row.md)
+- [Cuts in a crowd, and a timer's turns](cuts-in-a-crowd-and-a-timers-turns.md)
 - [One explanation for all replays](one-explanation-for-all-replays.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
@@ -205,6 +206,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The same, with overlapped bursts, and a night that loses a zone](where-the-time-goes-after-overlapping.md)
 - [The same, with fewer turns](where-the-time-goes-with-fewer-turns.md)
+- [Against two earlier versions, on one machine](against-two-earlier-versions.md)
 - [Where the time goes, at the release](where-the-time-goes-at-the-release.md)
 - [A coordinator on many cores](a-coordinator-on-many-cores.md)
 - [Uploads that keep up](uploads-that-keep-up.md)
