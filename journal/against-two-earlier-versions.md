@@ -48,4 +48,4 @@ The slowest of all three new runs was Heron's `spent-guards`, and **it cost more
 
 ## Why it is not half
 
-Here a search has three workers, so the wait is work and not turns: 1,200 worker-seconds are 43 s of 28 workers. Half of the old wait would allow 780 at the very most. The replays' own CPU time is that much, and a third more goes to workers that load a trace or sit out a certificate's timers. What was built since `984b4db8` shortens long replays and chains of turns, and these traces need few of either.
+Here a search has three workers, so the wait is work and not turns: 1,200 worker-seconds are 43 s of 28 workers. Half of the old wait would allow 780 at the very most. The replays' own CPU time is that much, and a third of the seconds go to workers that load a trace or sit out a certificate's timers. What was built since `984b4db8` shortens long replays and chains of turns, and these traces need few of either.

@@ -45,7 +45,7 @@ The more cuts were running, the more each further one kept: up to 80% of the tra
 
 - **A cap on the number of cuts** saves a tenth to a sixth of the work, and costs a sixth to a third more time. The wait counts for more, so there is none.
 - **The smooth rule is the prettier one, and lost.** The imagined causes take too long to learn that a cause has eight faults. So the search gives up its boldness at the first sign of that.
-- **Far faults of replicas go first already.** None of the first 14 cuts of three modelled traces kept any of their 6 to 10 restarts.
+- **Far faults of replicas go first already.** None of the first 12 cuts of three modelled traces kept any of their 6 to 10 restarts.
 - **What the recording says of far causes** is in the suspicions (`clues/guesses.py`) from which the causes are drawn. We found nothing to add for a cause that touches nothing which the violation names.
 
 With many slots, **the longest guess now starts beside the shortest ones,** and not a turn later. That brings the first hit of a cause of one kind 1 s forward, and costs every other search one replay that is stopped, and its first plan 0.06 s.
@@ -77,7 +77,7 @@ These are CPU seconds for one trace, on a busy machine.
 |---|---|---|---|---|---|
 | 0.19 | 0.39 | 0.40 | 0.02 | 0.18 | 0.01 |
 
-The profile is flat: no function has over 7% by itself. The outline needs the study's profile for its strong faults, so a second worker could take only the diagnosis, which would save 0.25 s for one more task and one more reading. That was not built. With the upload's 1.5 s, **the first replay cannot start before about 2.7 s, and the aim of 2 s is missed.**
+The profile showed no one function worth the tuning. The outline needs the study's profile for its strong faults, so a second worker could take only the diagnosis, which would save 0.25 s for one more task and one more reading. That was not built. With the upload's 1.5 s, **the first replay cannot start before about 2.7 s, and the aim of 2 s is missed.**
 
 ## Bugs that come by chance
 
@@ -95,4 +95,4 @@ The rules of a certificate are as they were, and so are the misses behind "no in
 | Dependable bugs whose result repeats | 6 | 5 |
 | Mean replays | 162 | 167 |
 
-Any change gives each search other luck, and differences of this size come from that alone. The one false claim is of a trace with a rate of 80% that hit 15 times in a row. Another 400 bugs from seed 73001, on any number of slots, had 10 needless inputs against 7, and one false claim against none. That search had four slots and no waits, so none of these changes touched it.
+Any change gives each search other luck, and differences of this size come from that alone. The one false claim is of a trace with a rate of 80% that hit 15 times in a row. Another 400 bugs from seed 73001, on any number of slots, had 10 needless inputs against 7, and one false claim against none. That comparison includes changes to the search on one machine, and that search had four slots and no waits.

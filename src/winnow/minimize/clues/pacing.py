@@ -118,8 +118,9 @@ class Pacing:
 
     def gaps_in_place_of(
         self, lead: Subsequence, gone: int, orderings: Iterable[Edge]
-    ) -> tuple[Gap, ...]:
-        """Returns waits with which the neighbours of the input `gone` stay just as far apart.
+    ) -> tuple[Gap, ...] | None:
+        """Returns waits with which the neighbours of the input `gone` stay just as far apart, or
+        None if `own_gaps` nearly does that.
 
         Each step from one input to the next lasts as long as its wait, or else as long as the
         network took to settle. A bug may need all of that time, and yet not bear much more.
@@ -127,12 +128,14 @@ class Pacing:
         at, gaps_s = lead.inputs.index(gone), {gap.before: gap.seconds for gap in lead.gaps}
         waits_s = {edge.line: edge.seconds for edge in orderings if edge.rule == "wait"}
         steps = self._steps_of(lead)[at : at + 2]
+        own_s = sum(gaps_s.get(it, 0.0) for _, it, _ in steps)
         total_s = sum(
             max(gaps_s.pop(it, 0.0), waits_s.get(it, 0.0), busy_s - self.inputs[it].wait_s)
             for _, it, busy_s in steps
         )
-        if total_s >= _SHORTEST_GAP_S:
-            gaps_s[steps[-1][1]] = math.ceil(100 * total_s) / 100
+        if total_s < own_s + _SHORTEST_GAP_S:
+            return None
+        gaps_s[steps[-1][1]] = math.ceil(100 * total_s) / 100
         return tuple(Gap(*each) for each in sorted(gaps_s.items()))
 
     def _find_steps(self, lead: Subsequence) -> list[tuple[int | None, int, float]]:

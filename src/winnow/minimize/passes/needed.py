@@ -179,9 +179,9 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
             yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=tries)
     # An input may do nothing but pass the time that a window needs, so a wait takes just that time.
     for gone in lead.subsequence.inputs[1:-1] if lead.waits_s and is_likely_to_stay else ():
-        gaps = bench.pacing.gaps_in_place_of(lead.subsequence, gone, lead.orderings or ())
-        cut = replace(cut_of(bench, lead, lead.inputs - {gone}), gaps=gaps)
-        yield Proposal(cut, chance=0.01, tries=2)
+        if waits := bench.pacing.gaps_in_place_of(lead.subsequence, gone, lead.orderings or ()):
+            cut = replace(cut_of(bench, lead, lead.inputs - {gone}), gaps=waits)
+            yield Proposal(cut, chance=0.01, tries=2)
     # An input may be needed only under a seed that the search has picked. Others may do without it.
     if lead.subsequence.seeds:
         for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
