@@ -8,13 +8,14 @@ The real replays below are from `bench.searching.wide --slots 24 --skip-always -
 
 Heron's `retired-group` knew its inputs at 14 s, and began its batch at 21 s. We had blamed the halving of its wait, but the timelines showed four other turns: the plainest network, then one wait alone, then a third hit that shared its core with a busy loop, and before those a turn to learn that an input only carried time.
 
-| Change | Without it alone: trace 9413; 9438 |
+| Change | The turn that it took away |
 |---|---|
-| Each wait is tried alone at once, on the plainest network, with three replays | ABL1 |
-| The busy loop moves from the third replay to one that runs beside the batch. Three of the 13 still have it | ABL2 |
-| With many slots, each input is left out with ample time in the same turn as without | ABL3 |
-| Long waits are cut to a half, a quarter and an eighth side by side, and a share that has missed is not tried again on a plainer form | ABL4 |
-| All four | 26.4; 22.6 s |
+| Each wait is tried alone at once, on the plainest network, with three replays | 1.4 to 2 s |
+| The busy loop moves from the third replay to one that runs beside the batch. Three of the 13 still have it | 1 s, and more where the forms had first to be measured |
+| With many slots, each input is left out with ample time in the same turn as without | 1.3 s, in one of the two traces |
+| Long waits are cut to a half, a quarter and an eighth side by side, and a share that has missed is not tried again on a plainer form | none in these traces |
+
+Those gains were read from the timelines before and after all four. The changes were not switched off one at a time.
 
 | Seconds to the certificate | Before | After |
 |---|---|---|
@@ -65,7 +66,7 @@ The same model, with three other recordings and seeds from 500, for 15 searches 
 
 `bench.minimizing.hard --slots 32 --seed 7300 --runs 8 --guesses on` has no overlapped bursts, and runs to the certificate. Its median for four inputs far apart went from 31 to 27 s, and that for any restart **from 35 to 43 s**. The other 14 cases stayed within 3 s. All 128 results were exact, against 127.
 
-With real replays, the blind bug of the main job went from 23.5 to 22.1 s, and from 427 to 394 worker-seconds. BLIND2
+With real replays, the blind bug of the main job went from 23.5 to 22.1 s, and from 427 to 394 worker-seconds. That is one search, of a trace that was used in tuning. No untuned far cause was searched with real replays both before and after.
 
 **So the gain is about a tenth, where a third was needed.** The first wave of long replays is still half of the wait, and only a cheaper replay shortens it much.
 
@@ -81,7 +82,19 @@ The profile showed no one function worth the tuning. The outline needs the study
 
 ## Bugs that come by chance
 
-CHANCE
+Nothing was built for these, since [wider turns had gained next to nothing](fewer-replays-in-a-row.md#what-failed). A real search of `rollback-order` knew its inputs at 5 s and began its batch at 13 s, after ten turns. Six of them were the contest of remedies, whose every turn needs the misses of the one before.
+
+The changes above leave such bugs as they were. This is `bench.searching.model --slots 24 --runs 24`, and all 144 results were exact:
+
+| Bug | Median seconds, before; after | Worst | Replays |
+|---|---|---|---|
+| a race that is won 85% of the time | 25; 24 | 47; 44 | 171; 158 |
+| 75% | 35; 35 | 51; **79** | 253; 266 |
+| 40%, with an input that helps | 40; 39 | 77; 76 | 253; 259 |
+
+## On 600 workers
+
+**[The main job](where-the-time-goes-at-the-release.md) did not gain:** the slowest took 53 to 68 s where no guess helps, and 59 s where guesses do. The seeds were others, and the hosts were busier, so the runs say little about a change of a tenth. `retired-group` took 43 to 53 s. The slowest searches of three runs were of bugs that came by chance, with 287 to 503 replays. We looked whether the later busy loop had let them waste a batch. Of the six searches with over 280 replays, four began no batch until their last 10 s, and two needed three batches. So it is not the main cause, but it has not been ruled out for those two. Four of the 200 results kept extra inputs, against two before.
 
 ## Are the results as good?
 
