@@ -18,7 +18,7 @@
 
 **Cause.** The sum lay just inside the window. Without an input the trace lost a settle and was too short, and with ample time in its place it was too long. The load had only made the search come upon such a trace.
 
-**Fix.** The last check also puts a wait of just that input's time in its place: its own wait, or else its settle.
+**Fix.** The last check also puts a wait of just that input's time in its place: its own wait, or else its settle. That is done only for a trace that comes back dependably, so one that comes by chance may still keep such an input.
 
 **Test.** `test_inputs_that_only_fill_up_a_window_in_time_give_way_to_a_wait`.
 

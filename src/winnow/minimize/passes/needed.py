@@ -178,7 +178,9 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
             gaps = bench.pacing.own_gaps(lead.subsequence, kept)
             yield Proposal(replace(cut_of(bench, lead, kept), gaps=gaps), chance=0.02, tries=tries)
     # An input may do nothing but pass the time that a window needs, so a wait takes just that time.
-    for gone in lead.subsequence.inputs[1:-1] if lead.waits_s and is_likely_to_stay else ():
+    # Two replays can tell that only of a trace that comes back dependably.
+    may_fill_a_window = lead.waits_s and is_likely_to_stay and not bench.acceptance.is_shaky
+    for gone in lead.subsequence.inputs[1:-1] if may_fill_a_window else ():
         if waits := bench.pacing.gaps_in_place_of(lead.subsequence, gone, lead.orderings or ()):
             cut = replace(cut_of(bench, lead, lead.inputs - {gone}), gaps=waits)
             yield Proposal(cut, chance=0.01, tries=2)
