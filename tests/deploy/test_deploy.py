@@ -60,7 +60,7 @@ def test_the_alerts_fire_when_they_should_and_name_real_metrics() -> None:
 
 
 def test_the_demo_finds_its_controller_in_a_checkout_too() -> None:
-    assert _sample().samefile(TOP / "targets/kestrel/buggy.toml")
+    assert _sample().samefile(TOP / "targets/kestrel/target.toml")
 
 
 def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:

@@ -17,6 +17,8 @@ from winnow.onboarding.examples import example_folder
 from winnow.trace.words import counted
 
 TOPOLOGY = "leaf-spine:8"
+# The sample's other bugs need ten inputs, a timer or luck, and so minutes of a small machine.
+BUGS = "KESTREL_BUGS=takeover-gap,lost-update,stuck-handover,leaked-grant,assumed-master"
 EVENTS = 6000
 MOST_WORKERS = 24
 WORKERS_FOR_EACH_RUN = 6
@@ -136,7 +138,7 @@ def _work(shell: _Shell, runs: int) -> None:
             return
         if is_idle:
             options = ("--topology", TOPOLOGY, "--events", EVENTS, "--count", runs)
-            shell.run("campaign", _sample(), *options)
+            shell.run("campaign", _sample(), "--env", BUGS, *options)
         time.sleep(1)
 
 
@@ -150,5 +152,4 @@ def _keep(shell: _Shell, bug: dict[str, Any], out: Path) -> Path:
 
 
 def _sample() -> Path:
-    """The sample controller, with its planted bugs switched on."""
-    return example_folder("kestrel") / "buggy.toml"
+    return example_folder("kestrel") / "target.toml"
