@@ -1,14 +1,15 @@
-# An independent check of reclaiming, evidence and rolling upgrades at 1862860b
+# An independent check of reclaiming, evidence and rolling upgrades at e42ea2cd
 
-It was made on the commits from a487ea67 to 1862860b, on six cores, of which other programs used two at times. In the runs of `python -m chaos`, each node had a network and a disk of its own. Every seed was new, and was run once, but where this says otherwise.
+It was made on the commits from a487ea67 to e42ea2cd, on six cores, of which other programs used two at times. In the runs of `python -m chaos`, each node had a network and a disk of its own. Every seed was new, and was run once, but where this says otherwise.
 
 | Run | Requests | Faults | What held |
 |---|---|---|---|
 | `--half --tls --haste`, beside `backup --reclaim` | 28,479 | 80 | Every check that was tried. All 1,973 traces came back, 452 of them submitted as they were being reclaimed. No replay of 2,981 began twice or after its verdict |
 | `--half --tls`, upgraded node by node from e5950e67 | 38,750 | 42, of which 15 were the upgrades | All but J1. 2,601 traces came back, and 71 tries of what was revoked failed. Refusals took 0.1 s, and work resumed 13.3 s after two machines were lost |
 | `--light --tls`, upgraded likewise from 984b4db8, with that release's clients and checks | 5,984 | 31, of which 12 were the upgrades | All but J1. 418 traces came back |
-| `--half --bucket --early-results --haste`, beside `backup --reclaim` before that refused buckets, and clients of evidence and tokens | 30,965, and 2,564 of those clients | 23 | Every check that was tried. 2,024 traces came back, 229 of them raced. No result grew in 61 jobs that reported twice. None of 1,587 tries of 114 revoked tokens worked, nor any of another team's 381 requests for evidence. Seven jobs for evidence all gave it. Work resumed after 21.9 s |
+| `--half --bucket --early-results --haste`, beside `backup --reclaim` before that refused buckets, and clients of evidence and tokens | 30,965, and 2,652 of those clients | 23 | Every check that was tried. 2,024 traces came back, 229 of them raced. No result grew in 61 jobs that reported twice. None of 1,587 tries of 114 revoked tokens worked, nor any of another team's 381 requests for evidence. Seven jobs for evidence all gave it. Work resumed after 21.9 s |
 | `python -m chaos.flooded`, for four minutes | 2,575 | 40 | All 469 failing traces were kept and counted once, also after a restore. One check was wrong: see below |
+| `--half --tls --early-results` at e42ea2cd, after both fixes, with all those further clients | 16,550, and 1,607 | 19 | Every check that was tried. 1,011 traces came back, 192 of them raced. Refusals took 0.1 s, and work resumed after 13.1 s. No revoked token worked in 913 tries, and no stranger got evidence in 276 |
 
 The faults were kills, pauses, partitions both ways and one, closed ports, power cuts, wrong clocks, flipped bits, and empty, old, full and slow disks. During an upgrade they struck while stores, and then coordinators and workers, were of two releases.
 
