@@ -11,13 +11,13 @@ The first runs were at e5950e67. The later ones were at 721868f1, where routers 
 
 | Fabric | Minutes | Of CPU | At 721868f1 | Runs | Inputs | Failures |
 |---|---|---|---|---|---|---|
-| FRR, unnumbered BGP | 59 | 43 | 34 | 24 | 39,925 | 0 |
-| FRR, OSPF | 58 | 43 | 32 | 23 | 43,870 | 0 |
-| FRR, IS-IS | 58 | 38 | 31 | 29 | 30,074 | 10 |
-| FRR, EVPN | 59 | 45 | 34 | 24 | 35,923 | 0 |
-| BIRD, OSPF | 59 | 42 | 33 | 28 | 90,105 | 10 |
-| Petrel, on P4Runtime | 59 | 45 | 31 | 25 | 54,314 | 1 |
-| Fulmar, on gNMI | 57 | 43 | 33 | 24 | 66,038 | 0 |
+| FRR, unnumbered BGP | 61 | 45 | 37 | 25 | 41,008 | 0 |
+| FRR, OSPF | 62 | 47 | 38 | 25 | 47,050 | 0 |
+| FRR, IS-IS | 61 | 40 | 35 | 31 | 32,176 | 10 |
+| FRR, EVPN | 61 | 46 | 36 | 25 | 36,693 | 0 |
+| BIRD, OSPF | 61 | 43 | 36 | 29 | 92,926 | 10 |
+| Petrel, on P4Runtime | 61 | 47 | 34 | 26 | 55,731 | 1 |
+| Fulmar, on gNMI | 62 | 46 | 38 | 26 | 70,184 | 0 |
 
 No run ended without a verdict. **One failure was Winnow's.**
 

@@ -143,12 +143,12 @@ The figures below are from new seeds (82001 up), at 721868f1: `bench.found minim
 | | Failures | Certified | Good | Median time of those that do not repeat |
 |---|---|---|---|---|
 | Petrel | 7 | 6 | 6 | 74 s |
-| Fulmar | 13 | 11 | 7, of which one repeats | 36 s |
+| Fulmar | 13 | 11 | 8, of which two repeat | 36 s |
 
-So **13 of 20 are good, where the aim was 18.** Twelve do not repeat. Each of those came back in 20 of 20 replays, and has 4 to 6 events. Five results repeat, and have 7 to 12 events and up to 18 rounds. One of them passed its audit, with 20 of 20. The others' audits take minutes each and were not finished, so they are not counted. Petrel has only 7 failures because half of its runs found none in 90 s.
+So **14 of 20 are good, where the aim was 18.** Twelve do not repeat. Each of those came back in 20 of 20 replays, and has 4 to 6 events. Five results repeat, and have 7 to 12 events and up to 18 rounds. Two of them passed their audits, with 20 of 20. The others' audits take minutes each and were not finished, so they are not counted. Petrel has only 7 failures because half of its runs found none in 90 s.
 Of the misses, one is `deposed-write`, whose 1,427 inputs had their first hit as the time ran out. No stronger fault fits that bug. Of the five that repeat, the two that we read had accidents that no rule knows: a write into a half-open connection, and a race at the manager's start.
 
-`winnow fixed` was run on one result of `hopeful-cache`, against the correct Fulmar, on three cores that each ran a fuzzer too. It had **no verdict after 16 minutes** and 684 replays, while its estimate grew from 384 to 886.
+`winnow fixed` was run on one result of `hopeful-cache`, against the correct Fulmar, on three cores that each ran a fuzzer too. It had **no verdict after 22 minutes** and 957 replays, and was stopped. Its estimate had grown from 107 to 1,122, and why was not looked into.
 
 ### On 400 switches
 
