@@ -6,7 +6,7 @@ Can a developer who has only the manual get from a result to the faulty line, an
 
 The C controller, one process of about 120 lines, was written for the trial. The Go and Java ones are Tern and Gannet, each with one planted bug left in, unmarked. The failures of those two came from their triggers, and not from fuzzing. Their searches had been stopped before the end.
 
-The reader was a model that had read only the manual. It got each source, trace and result, and opened the source only where the evidence pointed. It read Winnow's own source only after all three fixes were written. Each check was `winnow fixed RESULT --original TRACE --max-seconds 900`, run once at `38244ee2`, while the machine's other cores were busy.
+The reader was a model that had read only the manual. It got each source, trace and result, and opened the source only where the evidence pointed. It read Winnow's own source only after all three fixes were written. Each check was `winnow fixed RESULT --original TRACE --max-seconds 900`, run once for each row, at `38244ee2`, while the machine's other cores were busy.
 
 ## Finding the line
 
@@ -26,8 +26,9 @@ All three took under a minute of the machine's clock together, which says little
 | Go | 11 s, on 2 cores | **inconclusive** at 900 s, after 14 of at least 118 replays | 2 |
 | Go | | interrupted at 456 s to free the cores, after 6 replays | 3 |
 | Java | 8 s | **inconclusive** at 900 s, after about 125 replays, with at least 50 to go | 2 |
+| Java | | fixed, in **713 s**, at `d07bae61` | 4 |
 
-No replay of a fixed build failed. The Go result repeats for up to 18 rounds, although its first round alone failed in 4 of 5 replays. A fixed build plays them all, so each of its replays took about three minutes.
+No replay of a fixed build failed. The last check had a limit of 754 s, and Go was not checked on four cores. The Go result repeats for up to 18 rounds, although its first round alone failed in 4 of 5 replays. A fixed build plays them all, so each of its replays took about three minutes.
 
 ## What misled
 
