@@ -1,6 +1,6 @@
-# An independent check of reclaiming, evidence and rolling upgrades at e42ea2cd
+# An independent check of reclaiming, evidence and rolling upgrades at 1f2220dc
 
-It was made on the commits from a487ea67 to e42ea2cd, on six cores, of which other programs used two at times. In the runs of `python -m chaos`, each node had a network and a disk of its own. Every seed was new, and was run once, but where this says otherwise.
+It recorded 138,211 requests among 263 faults. It was made on the commits from a487ea67 to 1f2220dc, on six cores, of which other programs used two at times. In the runs of `python -m chaos`, each node had a network and a disk of its own. Every seed was new, and was run once, but where this says otherwise.
 
 | Run | Requests | Faults | What held |
 |---|---|---|---|
@@ -10,6 +10,7 @@ It was made on the commits from a487ea67 to e42ea2cd, on six cores, of which oth
 | `--half --bucket --early-results --haste`, beside `backup --reclaim` before that refused buckets, and clients of evidence and tokens | 30,965, and 2,652 of those clients | 23 | Every check that was tried. 2,024 traces came back, 229 of them raced. No result grew in 61 jobs that reported twice. None of 1,587 tries of 114 revoked tokens worked, nor any of another team's 381 requests for evidence. Seven jobs for evidence all gave it. Work resumed after 21.9 s |
 | `python -m chaos.flooded`, for four minutes | 2,575 | 40 | All 469 failing traces were kept and counted once, also after a restore. One check was wrong: see below |
 | `--half --tls --early-results` at e42ea2cd, after both fixes, with all those further clients | 16,550, and 1,607 | 19 | Every check that was tried. 1,011 traces came back, 192 of them raced. Refusals took 0.1 s, and work resumed after 13.1 s. No revoked token worked in 913 tries, and no stranger got evidence in 276 |
+| `--half --tls`, for two minutes each, at bf6cf64f and at 1f2220dc, after further changes to the search | 3,983 and 5,271 | 7 and 7 | Every check that was tried, which leaves out refusals and deadlines |
 
 The faults were kills, pauses, partitions both ways and one, closed ports, power cuts, wrong clocks, flipped bits, and empty, old, full and slow disks. During an upgrade they struck while stores, and then coordinators and workers, were of two releases.
 
