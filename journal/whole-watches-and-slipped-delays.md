@@ -63,7 +63,7 @@ Each is one run, on four cores of a busy machine.
 
 A narrow race now takes up to four times the replays that it did.
 
-All were judged again at `e42ea2cd`, which also has the later start, four at a time with four jobs each on twelve cores. All 20 false fixes were found, within 60 s. Of the 19 true ones, 18 were called fixed: 14 in 50 to 112 s, and four narrow races in 357 to 412 s, which had taken under 80 s on quieter cores. The check of `stale-barrier` was stopped with no verdict, after several minutes.
+All were judged again at `e42ea2cd`, which also has the later start, four at a time with four jobs each on twelve cores. All 20 false fixes were found, within 60 s. Of the 19 true ones, 18 were called fixed: 14 in 50 to 112 s, and four narrow races in 357 to 412 s, which had taken under 80 s on quieter cores. The check of `stale-barrier` was stopped with no verdict, after seven minutes.
 
 | Osprey's `late-watch`, with a `grace` of 60 s and a result of four inputs | Seconds |
 |---|---|
