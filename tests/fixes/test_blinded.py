@@ -306,3 +306,15 @@ def test_the_apis_own_example_does_not_pass_a_build_that_cannot_start(tmp_path: 
     new = build(tmp_path / "new", "crash()", load="sys.exit('no such option: --frobnicate')")
     with pytest.raises(api.BadInputError, match="frobnicate"):
         api.replay(trace, times=5, target=new)
+
+
+@pytest.mark.parametrize(("is_real", "status"), [(False, 4), (True, 1)])
+def test_a_failure_that_needs_its_steering_seed_neither_fails_a_build_nor_passes_it(
+    tmp_path: Path, is_real: bool, status: int
+) -> None:
+    code = f"if {is_real} or 'WINNOW_STEERING' in os.environ:\n    crash()"
+    opening = {"do": "settle", "seeds": [{"name": "WINNOW_STEERING", "values": [5]}]}
+    trace = record(unchanged := build(tmp_path / "old", code), opening, DOWN)
+    checked = check(trace, unchanged)
+    assert checked.returncode == status, checked.stdout
+    assert is_real or "steering seed" in checked.stdout

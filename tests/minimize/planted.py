@@ -16,6 +16,7 @@ from winnow.replay.graph import END, Edge, sorted_edges
 from winnow.trace.outcome import Reason
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import VARIANTS
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -55,6 +56,8 @@ class Bug:
     switches: frozenset[int] = frozenset([1, 2])
     least_sound_switches: int = 0  # on fewer, the recorded violation is there from the start
     doubt: str = ""
+    seeds: tuple[Seed, ...] = ()  # of the recording
+    share_with_fresh_seeds: float = 1.0  # of its rate
     objects: int = 0  # if so many, the inputs act on them in turn, two at a time
     unrecorded_race: Edge | None = None  # one more race, whose ordering the recording lacks
     lines: dict[int, Line] = field(default_factory=dict)
@@ -96,6 +99,7 @@ class Bug:
             grace_s=GRACE_S,
             topology=Topology(switches, ring),
             doubt=self.doubt,
+            seeds=self.seeds,
         )
 
     def ordering_ids(self, subsequence: Subsequence) -> list[int]:
@@ -128,7 +132,8 @@ class Bug:
         free_races += any(line.do != self.simpler_fault for _, line in subsequence.rewrites[:1])
         end_gap_s = sum(gap.seconds for gap in subsequence.gaps if gap.before == END)
         free_races += end_gap_s < self.last_timer_s
-        return self.rate * self.chance_of_a_free_race**free_races
+        share = 1.0 if subsequence.seeds in (None, self.seeds) else self.share_with_fresh_seeds
+        return share * self.rate * self.chance_of_a_free_race**free_races
 
     def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
         identity = subsequence.identity()

@@ -3,12 +3,14 @@
 import random
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from chaos.material import tripwire
 from winnow import api
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import verified
+from winnow.minimize.local.driver import uncertified_path
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.report.scenario import scenario_of
@@ -17,7 +19,7 @@ from winnow.testbed.recorder import record
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.scenario import format_line, load_scenario
-from winnow.trace.seeds import Seed, simpler_seeds, with_the_rest_drawn
+from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -27,9 +29,9 @@ ARMING = Seed("PYTHONHASHSEED", (7,))
 
 
 def armed_by_its_seed() -> Target:
-    """It crashes when one link fails, but only under one hash seed in a hundred."""
+    """It crashes when one link fails, but only under one hash seed."""
     target = tripwire("seeded", [WIRE])
-    script = 'CHANCE=$((PYTHONHASHSEED % 100 == 7)) exec "$@"'
+    script = 'CHANCE=$((PYTHONHASHSEED == 7)) exec "$@"'
     return replace(target, command=("sh", "-c", script, "sh", *target.command))
 
 
@@ -45,14 +47,17 @@ def test_a_trace_is_replayed_with_the_seeds_that_it_was_recorded_with(tmp_path: 
     assert [replayer.attempt().outcome for _ in range(3)] == ["reproduced"] * 3
 
 
-def test_a_seed_that_the_bug_needs_is_named_in_its_result_story_and_export(tmp_path: Path) -> None:
-    target = armed_by_its_seed()
-    checked = verified(api.minimize(failure_of(target, tmp_path), jobs=2))
-    assert checked.certificate.inputs == 1
-    assert {log.header.seeds for log in checked.logs.values()} == {(ARMING,)}
-    assert "PYTHONHASHSEED=7" in "".join(story_of(checked.result, checked.certificate, "file"))
+def test_a_bug_that_needs_a_seed_is_shrunk_and_handed_over_with_it_but_never_certified(
+    tmp_path: Path,
+) -> None:
+    target, out = armed_by_its_seed(), tmp_path / "minimal.trace"
+    with pytest.raises(api.NotCertifiedError, match="PYTHONHASHSEED=7, but in 0 of"):
+        api.minimize(failure_of(target, tmp_path), out, jobs=2)
+    handed_over = read_trace(uncertified_path(out))
+    assert handed_over.summary.inputs == 1 and not out.exists()
+    assert Replayer(handed_over).attempt().outcome == "reproduced"
     exported = tmp_path / "exported.jsonl"
-    exported.write_text("\n".join(map(format_line, scenario_of(checked.result))))
+    exported.write_text("\n".join(map(format_line, scenario_of(handed_over))))
     assert record(target, TOPOLOGY, load_scenario(exported, TOPOLOGY, 1), None).violation
 
 
@@ -82,11 +87,6 @@ def test_each_replica_has_its_own_seed_unless_one_is_named_for_all() -> None:
     named, drawn = with_the_rest_drawn([ARMING], [ARMING.name, "OWN"], 3, random.Random())
     assert {named.value_for(replica) for replica in range(3)} == {"7"}
     assert len({drawn.value_for(replica) for replica in range(3)}) == 3
-
-
-def test_seeds_get_simpler_by_leaving_one_out_or_by_giving_all_replicas_the_same() -> None:
-    simpler = simpler_seeds((Seed("OWN", (1, 2)),))
-    assert list(simpler) == [(), (Seed("OWN", (1,)),), (Seed("OWN", (2,)),)]
 
 
 def test_a_subsequence_from_before_there_were_seeds_keeps_its_identity() -> None:

@@ -9,7 +9,7 @@ def describe_bug(bug: Bug) -> str:
     if bug.state == "unsorted":
         what = f"no minimal trace, {counted(bug.open_jobs, 'job')} not yet ended"
         what += "; it came back only on the skipping clock" if bug.is_by_skipping else ""
-        what += "; it was seen only after a stall of its machine" if bug.freeze else ""
+        what += "; it was seen only under steering or after a stall" if bug.freeze else ""
     elif bug.shapes > 1:
         what += f" ({bug.shapes} triggers)"
     if bug.state == "fixed" and not bug.is_closed:

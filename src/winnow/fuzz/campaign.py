@@ -3,7 +3,6 @@
 import os
 import random
 from collections.abc import Callable, Iterator
-from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -12,7 +11,6 @@ from msgspec.structs import replace
 from winnow.fabric.view import NetworkView
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
-from winnow.testbed.errors import StartError
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import can_be_replaced, record
 from winnow.testbed.testbed import Testbed
@@ -69,16 +67,12 @@ def fuzz(
 
     seeds = _seeds_for(target, seed)
     options = replace(options, stands_alone=options.stands_alone and events > 0)
-    run = partial(record, target, topology, bursts, out, options, "fuzz", seed)
     is_untraced = options.real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
-    if (steering := _steering_for(target, seed)) and can_be_replaced(out) and not is_untraced:
-        # A start may not bear the delays of steering. Then it is no fault of the controller's.
-        try:
-            return run((*seeds, steering), on_verdict)
-        except StartError as error:
-            if not error.is_at_start:
-                raise
-    return run(seeds, on_verdict)
+    # A failure in a pipe could not be cleared of doubt, and a start alone has nothing to shrink.
+    may_steer = events > 0 and can_be_replaced(out) and not is_untraced
+    if may_steer and (steering := _steering_for(target, seed)):
+        seeds += (steering,)
+    return record(target, topology, bursts, out, options, "fuzz", seed, seeds, on_verdict)
 
 
 def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:

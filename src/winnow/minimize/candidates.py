@@ -69,7 +69,9 @@ class Size(NamedTuple):
 class Candidates:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
-        self.whole = Subsequence(tuple(sorted(self.inputs)))
+        self.as_recorded = Subsequence(tuple(sorted(self.inputs)))
+        # All that is cut from this one can be certified, since it names none of the recorded seeds.
+        self.whole = replace(self.as_recorded, seeds=() if outline.seeds else None)
         # The inputs that end a fault which keeps messages from the controller while it lasts.
         self.outage_ends = {
             each.number

@@ -10,7 +10,7 @@ version of Winnow may lay out differently, such as the search's own notes on eac
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -33,6 +33,7 @@ from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import rounds_in, undoing_of
 from winnow.trace.scenarios.selecting import renamed_line
+from winnow.trace.seeds import STEERING, Seed, steering_seed_in
 from winnow.trace.targets.target import Target, TargetFile
 from winnow.trace.violation import Violation
 
@@ -234,12 +235,22 @@ def verified(result: Trace) -> Verified:
         "the run that it shows is not one of those that reproduced",
     )
     _check_same_scenario(logs)
+    if certificate.has_fresh_seeds and (seeds := seeds_shared_by(logs)):
+        raise CertificateError(f"its replays rest on the seed {seeds[0]}")
     _check_figures(certificate)
     for each in certificate.replaced:
         if log_name(each.number) in result.attachments:
             _check_replaced_log(_attached(result, each.number), each.number)
     numbers = (each.number for each in attempts)
     return Verified(result, certificate, dict(zip(numbers, logs, strict=True)))
+
+
+def seeds_shared_by(logs: Iterable[Trace]) -> list[Seed]:
+    """The seeds that keep a certificate's replays from being five samples of an untouched
+    controller: one that steers any of them, and any other that two of them have.
+    """
+    counts = Counter(seed for log in logs for seed in log.header.seeds)
+    return [seed for seed, count in counts.items() if count > 1 or seed.name == STEERING]
 
 
 def audit_log(
@@ -393,7 +404,8 @@ def _check_plan(log: Trace, name: str, subsequence: Subsequence) -> None:
     _require(
         _follows(planned, plan.repeat, log)
         and all(cue.line.do == "settle" for cue in plan.cues if cue.number is None)
-        and set(plan.seeds) <= set(log.header.seeds),
+        and set(plan.seeds) <= set(log.header.seeds)
+        and steering_seed_in(plan.seeds) == steering_seed_in(log.header.seeds),
         f"{name} has other inputs or seeds than its plan",
     )
     kept, rewrites = set(subsequence.inputs), dict(subsequence.rewrites)

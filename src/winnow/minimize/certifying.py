@@ -117,7 +117,7 @@ class Certifying:
 
         It must be strictly simpler, or two of the same size would replace each other for ever.
         """
-        if self._has_passed_by_load(trial):
+        if trial.size.seeds or self._has_passed_by_load(trial):
             return False
         if (best := self._ledger.best) is None:
             return True
@@ -146,10 +146,10 @@ class Certifying:
 
         One that fails only now and then gets them only while its faults reproduce the bug often
         enough to be worth it. That rate is taken over all replays with those faults, including
-        earlier tries at a certificate that failed.
+        earlier tries at a certificate that failed. One that names a seed never gets them.
         """
         evidence, acceptance = self._bench.evidence_of(trial), self._bench.acceptance_of(trial)
-        if self._has_passed_by_load(trial):
+        if trial.size.seeds or self._has_passed_by_load(trial):
             return False
         if trial.has_batch:
             replaced = self._standing_of(trial).replaced
@@ -175,8 +175,9 @@ class Certifying:
         must make up for the misses of all others, and for their replays that may still miss.
         """
         inputs, hits, tries = trial.subsequence.inputs, 0, 0
+        seeds_of = self._bench.candidates.seeds_of
         for each in self._ledger.standings.values():
-            if each.subsequence.inputs == inputs:
+            if each.subsequence.inputs == inputs and not seeds_of(each.subsequence):
                 hits += each.hits
                 tries += each.hits + each.misses + (0 if each.hits else len(each.running))
         return max(0, math.ceil((LEAST_RATE * tries - hits) / (1 - LEAST_RATE)))
@@ -268,7 +269,7 @@ class Certifying:
         # Whether it may have one depends on the verdict of a batch that is still running.
         others = (each for each in evidence.running.values() if each.has_batch and not each.verdict)
         must_wait = any(each.subsequence.inputs == trial.subsequence.inputs for each in others)
-        if trial.verdict or any(ask.in_batch for ask in scheduler.asks):
+        if trial.verdict or trial.size.seeds or any(ask.in_batch for ask in scheduler.asks):
             return
         before, within, beside = self.lone_replays(trial)
         if owed := 0 if trial.has_batch else self._hits_owed(trial):
@@ -375,7 +376,6 @@ def _hardly_differs(simpler: Trial, other: Trial) -> bool:
     """Whether a reader would gain next to nothing from the simpler of two forms of one trace."""
     return (
         simpler.ordering_count >= other.ordering_count
-        and simpler.size.seeds >= other.size.seeds
         and 2 * simpler.size.switches > other.size.switches
         and simpler.size.gaps_s >= 0.6 * other.size.gaps_s
         and simpler.size.complexity == other.size.complexity
@@ -391,7 +391,6 @@ def _adds_nothing_to(failed: Trial, trial: Trial) -> bool:
     old, new = failed.subsequence, trial.subsequence
     return (
         (new.inputs, new.variant) == (old.inputs, old.variant)
-        and new.seeds in ((), old.seeds)
         and trial.size.gaps_s <= failed.size.gaps_s
         and trial.size.complexity <= failed.size.complexity
         and set(new.extras) <= set(old.extras)

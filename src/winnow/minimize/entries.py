@@ -110,8 +110,10 @@ class Certificate(Struct, frozen=True):
     more_replaced: int = 0  # beyond those in `replaced`, which a long outage must not swell
     # Only for a result that repeats: how often the first round of a replay was enough.
     round_rate: Rate | None = None
-    # Only for a result that names a steering seed: how often its inputs failed without that.
+    # Only for an old result that names a steering seed: how often its inputs failed without that.
     unsteered_rate: Rate | None = None
+    # Its replays were not steered, and each drew the controller's seeds afresh, as all do now.
+    has_fresh_seeds: bool = False
 
     @property
     def inputs(self) -> int:

@@ -40,10 +40,30 @@ def last_entries(
             f"{reason}; it came back only while idle time was skipped, and in none of "
             f"{len(real)} replays in real time, so the skipping may have caused it"
         )
+    if seeded := _what_seeds_did(bench, ledger):
+        reason = f"{reason}; {seeded}"
     if bench.outline.doubt:
         reason = f"{reason}; {describe_doubt(bench.outline.doubt)}"
     uncertified = best_uncertified(bench, lead, spare_logs)
     return [*verdicts, Finished(False, reason, uncertified, is_by_skipping)]
+
+
+def _what_seeds_did(bench: Workbench, ledger: SearchLedger) -> str:
+    """Says how much the bug owes to the recorded seeds, if the search has had to use them."""
+    seeded = [each for each in bench.hit_traces if each.size.seeds]
+    if not seeded:
+        return ""
+    simplest, seeds_of = min(seeded, key=lambda each: each.size), bench.candidates.seeds_of
+    fresh = [
+        each
+        for each in ledger.standings.values()
+        if simplest.inputs <= set(each.subsequence.inputs) and not seeds_of(each.subsequence)
+    ]
+    hits, misses = sum(each.hits for each in fresh), sum(each.misses for each in fresh)
+    return (
+        f"it came back with {' and '.join(map(str, seeds_of(simplest.subsequence)))}, but in "
+        f"{hits} of {hits + misses} replays with fresh seeds, and only those can certify it"
+    )
 
 
 def has_unjudged_cuts(bench: Workbench, lead: Trial) -> bool:
@@ -88,6 +108,8 @@ def why_inconclusive(bench: Workbench) -> str:
 
 
 def why_not_certified(bench: Workbench, lead: Trial) -> str:
+    if lead.size.seeds:
+        return "it needs a recorded seed"
     hits, tries = counts_of(bench.evidence_of(lead).kin(lead))
     why = (
         f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "

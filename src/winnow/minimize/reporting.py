@@ -11,7 +11,6 @@ from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Attempt
 from winnow.trace.crashes import is_nameless
-from winnow.trace.seeds import steering_seed_in
 
 # A certificate lists so many of its batch's inconclusive replays.
 MOST_REPLACED = 15
@@ -74,19 +73,9 @@ def report_of(
         or _doubt_of_rounds(bench, trial)
         or _DOUBT_OF_A_NAMELESS_CRASH * is_nameless(bench.outline.original.violation),
         round_rate=_rate_of(first_rounds) if trial.repeats else None,
-        unsteered_rate=_unsteered_rate(bench, trial),
+        has_fresh_seeds=True,
     )
     return Reported(certificate)
-
-
-def _unsteered_rate(bench: Workbench, trial: Trial) -> Rate | None:
-    def is_steered(each: Trial) -> bool:
-        return steering_seed_in(bench.candidates.seeds_of(each.subsequence)) is not None
-
-    if not is_steered(trial):
-        return None
-    kin = (each for each in bench.evidence_of(trial).kin(trial) if not is_steered(each))
-    return _rate_of(_is_hit(it) for each in kin for it in each.attempts if not it.was_starved)
 
 
 def _doubt_of_rounds(bench: Workbench, trial: Trial) -> str:
@@ -99,6 +88,12 @@ def _doubt_of_rounds(bench: Workbench, trial: Trial) -> str:
     )
 
 
+def to_hand_over(bench: Workbench, lead: Trial) -> Trial:
+    """If nothing can be certified, a trace that a seed makes sure serves a developer best."""
+    seeded = (each for each in bench.first_rounds.seeded if each.size.inputs <= lead.size.inputs)
+    return next(seeded, lead)
+
+
 def best_uncertified(
     bench: Workbench, preferred: Trial, spare_logs: Set[int] = frozenset()
 ) -> Uncertified | None:
@@ -107,7 +102,14 @@ def best_uncertified(
     `spare_logs` has the numbers of replays whose logs were kept though the search had not asked.
     """
     plain, repeated = bench.first_rounds, bench.all_rounds
-    trials = (preferred, *plain.flaky, *repeated.flaky, *plain.leads, *repeated.leads)
+    trials = (
+        to_hand_over(bench, preferred),
+        preferred,
+        *plain.flaky,
+        *repeated.flaky,
+        *plain.leads,
+        *repeated.leads,
+    )
     for trial in trials:
         spare = (hit for hit in trial.hit_numbers if hit in spare_logs)
         number = next(spare, None) if trial.logged_hit is None else trial.logged_hit
@@ -130,7 +132,7 @@ def _near_kin(bench: Workbench, trial: Trial, first_rounds: bool = False) -> lis
         for each in evidence.kin(trial)
         if each.hits and each.subsequence.variant == trial.subsequence.variant
         if each.size.switches == trial.size.switches and each.size.gaps_s >= trial.size.gaps_s
-        if trial.subsequence.seeds in ((), each.subsequence.seeds)
+        if not each.size.seeds
         if each.has_batch or each.orderings is None or each.orderings >= trial.binding
     ]
 

@@ -49,10 +49,11 @@ from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline, with_priors
 from winnow.minimize.passes import LOOKING, MEASURING, stages_for
 from winnow.minimize.passes.opening import TRIES_OF_THE_WHOLE
-from winnow.minimize.reporting import best_uncertified, near_misses
+from winnow.minimize.reporting import best_uncertified, near_misses, to_hand_over
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.seeds import steering_seed_in
 
 _CERTIFYING = "certifying"
 _OUT_OF_TIME = "its time ran out"
@@ -210,6 +211,13 @@ class Search:
         return bool(self._evidence.guard.doubt(hit))
 
     @property
+    def has_hit_unsteered(self) -> bool:
+        return any(map(self._is_unsteered, self._bench.hit_traces))
+
+    def _is_unsteered(self, trial: Trial) -> bool:
+        return steering_seed_in(self._bench.candidates.seeds_of(trial.subsequence)) is None
+
+    @property
     def spoilt_in_a_row(self) -> int:
         return len(self._evidence.spoilt_in_a_row)
 
@@ -297,7 +305,8 @@ class Search:
         last_reason = telling[-1].reason if telling else ""
         *verdicts, end = self._finish(f"{why}: {last_reason}" if last_reason else why, whole)
         assert isinstance(end, Finished)
-        has_failed = any(it.violation for each in evidence.trials.values() for it in each.attempts)
+        unsteered = filter(self._is_unsteered, evidence.trials.values())
+        has_failed = any(it.violation for each in unsteered for it in each.attempts)
         if has_failed or not evidence.by_the_controller:
             end = replace(end, other_violations="some" if has_failed else "none")
         return [*verdicts, end]
@@ -361,10 +370,6 @@ class Search:
             self._busy(_CERTIFYING, trial)
         if not (has_time and (count := self._certifying.tries_before_batch(trial))):
             return self._conclude(trial, scheduler, reason) if trial.has_batch or has_time else []
-        # Most bugs need no seed, and one replay shows whether this one can be measured without.
-        unseeded = self._bench.evidence_of(trial).trial(replace(trial.subsequence, seeds=()))
-        if trial.size.seeds and not unseeded.tries:
-            trial, count = unseeded, 1
         scheduler.want(trial, count, "measurement", trial.as_result.repeat)
         return self._busy(MEASURING[0], lead)
 
@@ -451,9 +456,11 @@ class Search:
         Returns False once a replay that reproduced the bug has left a log, or there is no use in
         trying.
         """
+        lead = to_hand_over(self._bench, lead)
         tries = sum(not each.is_spoilt for each in lead.logged.values())
         may_try = lead.verdict is None and tries < REPLAYS_TO_CERTIFY
-        is_open = may_try and best_uncertified(self._bench, lead) is None
+        has_a_log = lead.logged_hit if lead.size.seeds else best_uncertified(self._bench, lead)
+        is_open = may_try and has_a_log is None
         if is_open:
             scheduler.want(lead, 1, keep_log=True)
         return is_open

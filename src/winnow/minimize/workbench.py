@@ -19,6 +19,8 @@ from collections.abc import Iterator
 from functools import cached_property, partial
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from winnow.minimize.candidates import MOST_INPUTS_OF_A_GUESS, Candidates
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import Pacing
@@ -81,7 +83,7 @@ class Workbench:
         """
         if self.shrinks_topology:
             scene = self.candidates.on_switches(scene, SwitchPicker.as_recorded)
-        return self.candidates.tidied(scene)
+        return self.candidates.tidied(replace(scene, seeds=self.candidates.whole.seeds))
 
     def record(self, entry: Entry) -> None:
         if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
@@ -91,8 +93,24 @@ class Workbench:
         self.all_rounds.record(entry)
         if replayed:
             self.all_rounds.revise_rounds(replayed)
+            self._give_up_seeds()
         if not isinstance(entry, Started) or entry.in_batch:
             self._forget_conclusions()
+
+    def _give_up_seeds(self) -> None:
+        """Seeds only help to shrink a trace, so they go once a short one has hit without them."""
+        leads = (*self.first_rounds.leads, *self.all_rounds.leads)
+        seeded = min((each.size.inputs for each in leads if each.size.seeds), default=None)
+        fresh = min((each.size.inputs for each in leads if not each.size.seeds), default=math.inf)
+        if seeded is not None and fresh <= max(seeded, FEW_INPUTS):
+            self.first_rounds.set_seeded_aside()
+            self.all_rounds.set_seeded_aside()
+
+    @property
+    def hit_traces(self) -> list[Trial]:
+        """All the traces that have hit in any round, whether or not the search builds on them."""
+        counts = self.first_rounds, self.all_rounds
+        return [trial for each in counts for trial in (*each.leads, *each.seeded)]
 
     def _learn(self, played: Subsequence, attempt: Attempt) -> None:
         self._round_costs.learn(played, attempt)
@@ -145,6 +163,7 @@ class Workbench:
         """Most replays lack an input of the smallest trace, and so change no explanation."""
         first, inputs = self.first_rounds.trial(smallest.subsequence), smallest.inputs
         others = (it for it in self.first_rounds.trials.values() if it is not first and it.attempts)
+        others = (each for each in others if each not in self.first_rounds.seeded)
         telling = (each for each in others if each.hits or inputs <= each.inputs)
         records = [record_of(each, smallest) for each in (first, *telling)]
         if len(inputs) > FEW_INPUTS and not any(each.misses for each in records):

@@ -48,14 +48,20 @@ from winnow.testbed.unheard import hosts_that_may_have_raced
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Record, Settle, Trace
 from winnow.trace.outcome import Reason
+from winnow.trace.sameness import same_violation
 from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
-from winnow.trace.seeds import steering_seed_in
+from winnow.trace.seeds import steering_seed_in, without_steering
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
 _ONLY_IN_SKIPPED_TIME = "a violation came while time was skipped, and then not (use --real-time)"
+_TRIES_WITHOUT_STEERING = 3
+_ONLY_UNDER_STEERING = (
+    f"a violation came under the trace's steering seed, and in none of {_TRIES_WITHOUT_STEERING} "
+    "replays without it"
+)
 
 
 def enough_marker(log: Path) -> Path:
@@ -144,7 +150,8 @@ class Replayer:
             options = replace(options, sought_crash=options.recorded_crash)
         self._trace = trace
         self._target = target or recorded
-        self._must_upgrade = bool(self._target.upgrade_from) and self._target is not recorded
+        self._judges_a_build = self._target is not recorded
+        self._must_upgrade = bool(self._target.upgrade_from) and self._judges_a_build
         self._options = options
         self._mistake = RecordedMistake(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
@@ -183,7 +190,22 @@ class Replayer:
 
         if not self._may_run_twice:
             return run(subsequence, log)
-        return self.noise.replay(run, subsequence, log)
+        attempt = self.noise.replay(run, subsequence, log)
+        if self._judges_a_build and subsequence is None:
+            return self._unless_only_steered(attempt, real_time)
+        return attempt
+
+    def _unless_only_steered(self, attempt: Attempt, real_time: bool) -> Attempt:
+        """Puts a violation in doubt if it came under a steering seed, and does not without."""
+        if not (seen := attempt.violation) or steering_seed_in(self.whole_plan().seeds) is None:
+            return attempt
+        for _ in range(_TRIES_WITHOUT_STEERING):
+            again = self._attempt(None, None, real_time, False, may_steer=False)
+            is_alike = again.violation and same_violation(seen, again.violation)
+            if is_alike or again.outcome == attempt.outcome == "reproduced":
+                return attempt
+        doubted = replace(attempt, outcome="inconclusive", violation=None, doubted_violation=seen)
+        return replace(doubted, cause=Reason.UNCONFIRMED, reason=_ONLY_UNDER_STEERING)
 
     @property
     def _cannot_see_files(self) -> bool:
@@ -227,10 +249,12 @@ class Replayer:
         has_rival: bool,
         is_traced: bool = False,
         survived: set[str] | None = None,
+        may_steer: bool = True,
     ) -> Attempt:
         """Adds to `survived` the name of each line after which the controller has lived on."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
         plan, kept = self._plan_for(subsequence), subsequence or whole_of(self._trace)
+        plan = plan if may_steer else replace(plan, seeds=without_steering(plan.seeds))
         options = self._options_for(plan, subsequence is None, real_time, is_traced)
         header = self._header_for(plan, kept)
         undoing = sum(map(len, undoing_of((cue.line for cue in plan.cues), header.topology)))
@@ -279,7 +303,7 @@ class Replayer:
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
                 )
         except SkippedTooSoonError as error:
-            again = self._attempt(subsequence, log, True, has_rival, survived=survived)
+            again = self._attempt(subsequence, log, True, has_rival, False, survived, may_steer)
             # It may be a race, which has only stayed away this time.
             is_lost = again.outcome == "missed" and not again.violation and error.violation
             doubted = replace(again, outcome="inconclusive", doubted_violation=error.violation)

@@ -1,6 +1,7 @@
 """A minimized trace, told as a story: what was done, in which order, and what broke."""
 
 import shlex
+from collections.abc import Sequence
 from itertools import dropwhile
 from math import comb
 
@@ -30,6 +31,10 @@ from winnow.trace.words import (
 _LAST_LINES_COMPARED = 2  # a complaint, and the farewell that may follow it
 _REPLAYS_TO_MEASURE = 12
 _CHANCE_OF_LUCK = 0.05
+_ONE_SAMPLE = (
+    "An earlier release certified it so. Five replays with one seed are one sample, and this "
+    "release would not: `winnow minimize` tries to certify it with fresh seeds."
+)
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
@@ -137,8 +142,14 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
         what = f'last logged "{part.logged}"' if part.logged else None
         what = what or f"is master of switch {part.master_of}"
         lines.append(f"Replica {part.replica} is the one that {what} when the inputs begin.")
-    lines += [f"The controller starts with {seed}." for seed in named if seed.name != STEERING]
-    return lines + [_steering_in_words(it, certificate) for it in named if it.name == STEERING]
+    return lines + seeds_in_words(named, certificate)
+
+
+def seeds_in_words(seeds: Sequence[Seed], certificate: Certificate) -> list[str]:
+    """Says what a result of an earlier release rests on, if all its replays had these seeds."""
+    lines = [f"The controller starts with {seed}." for seed in seeds if seed.name != STEERING]
+    lines += [_steering_in_words(it, certificate) for it in seeds if it.name == STEERING]
+    return [*lines, _ONE_SAMPLE] if lines else []
 
 
 def _steering_in_words(seed: Seed, certificate: Certificate) -> str:

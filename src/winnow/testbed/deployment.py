@@ -98,7 +98,7 @@ class Deployment:
             self.poller, self.recording, self.network, self.quiet, self.policy, layout.controller
         )
         if steering_seed is not None:
-            self.exchange.turns = Turns(steering_seed, layout.controller, target.check)
+            self.exchange.turns = Turns(steering_seed, layout.controller)
         self.namespaces: Namespaces | None = None  # if the system denies them
         with suppress(NamespacesDeniedError):
             self.namespaces = resources.enter_context(closing(Namespaces.open()))
@@ -121,7 +121,6 @@ class Deployment:
         self.memory = MemoryWatch()
         self.full_disks = FullDisks(self.clock, target.check)
 
-        self.unconnected: set[tuple[int, int]] = set()  # those that a steered start has yet to make
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
         self.leaders: dict[str, int] = {}  # for each role, the replica that last logged its state
         # The same, but only until that process ends.
@@ -315,8 +314,7 @@ class Deployment:
             self._allow(switch, replica)
 
     def _allow(self, switch: int, replica: int) -> None:
-        is_cut = (switch, replica) in self.cut_channels or (switch, replica) in self.unconnected
-        if self.network.is_up(switch) and not is_cut:
+        if self.network.is_up(switch) and (switch, replica) not in self.cut_channels:
             self.control_ports[replica].want(switch)
 
     def _disconnect(self, members: list[Member]) -> None:

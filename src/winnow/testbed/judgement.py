@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from winnow.testbed.settling.strain import Strain
 from winnow.testbed.verdict.coverage import RunCoverage
-from winnow.trace.outcome import Reason, RunOutcome, Trouble
+from winnow.trace.outcome import STEERING_TROUBLE, Reason, RunOutcome, Trouble
 from winnow.trace.violation import Violation
 
 _SHORT_OF_MEMORY = Trouble(
@@ -41,6 +41,7 @@ class Facts:
     broken_input: str = ""  # one that fails on this build as it did not in the recording
     later_code: str = ""  # how it may have run other code than the recorded build's
     why_time_shows: str = ""  # how the controller may have noticed that time was skipped
+    is_steered: bool = False  # by a seed that the fuzzer drew, and that no user asked for
     crashed_short_of_memory: bool = False
     has_drifted: bool = False  # the master changed, though no input gave it a reason to
     hang: str = ""  # what has shown a deadlock or an endless loop
@@ -60,6 +61,8 @@ def judge(facts: Facts) -> Judgement:
 def _doubt(facts: Facts) -> Trouble | None:
     if facts.crashed_short_of_memory:
         return _SHORT_OF_MEMORY
+    if facts.is_steered:
+        return STEERING_TROUBLE
     if facts.why_time_shows:
         return Trouble(Reason.SKIPPED_TIME, f"time was skipped though {facts.why_time_shows}")
     is_unprovoked = facts.violation is not None and facts.violation.after_input is None
@@ -81,13 +84,13 @@ def _with_its_cause(seen: RunOutcome, facts: Facts) -> RunOutcome:
     """Only other programs that took the cores make a run lost, and they explain no endless loop
     and no deadlock.
     """
-    strain = facts.strain
+    strain, steering = facts.strain, STEERING_TROUBLE if facts.is_steered else None
     if facts.hang:
         proof = f", and then {facts.hang}" if strain.trouble else ""
-        return replace(seen, reason=Reason.HANG, detail=seen.detail + proof)
+        return replace(seen, reason=Reason.HANG, detail=seen.detail + proof, trouble=steering)
     may_be_starved = seen.reason in (Reason.SHORT_OF_CPU, Reason.BUSY_SPELL)
     if may_be_starved and facts.may_have_looped:
         seen = seen if strain.trouble else replace(seen, reason=Reason.HANG)
     elif may_be_starved and strain.is_by_others:
         seen = replace(seen, reason=Reason.OVERLOADED)
-    return replace(seen, trouble=strain.trouble)
+    return replace(seen, trouble=strain.trouble or steering)

@@ -19,18 +19,20 @@ from winnow.testbed.options import Options
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
 from winnow.trace.file import encode_trace, parse_trace
-from winnow.trace.outcome import Reason
+from winnow.trace.outcome import STEERING_TROUBLE, Reason
 from winnow.trace.sameness import same_violation
 from winnow.trace.saving import CannotSaveError, save
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.seeds import Seed, steering_seed_in
+from winnow.trace.seeds import Seed, steering_seed_in, without_steering
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
 Scenario = Iterable[Line] | Callable[[Testbed], Iterable[Line]]
 
 _RUNS_TO_SETTLE_DOUBT = 3
+_RUNS_WITHOUT_STEERING = 6  # a race that comes two times in five shows in 95% of such checks
+_HANGS = Reason.HANG, Reason.NOT_READY
 
 
 def record(
@@ -60,6 +62,8 @@ def record(
     header = replace(header, opening=opening, probes_before_faults=True, follows_real_frames=True)
     header = replace(header, flushes_lines=True, probes_during_faults=True, sees_children_die=True)
     header = replace(header, parts_temporary_files=True, sees_servers_fail=True)
+    if header.is_steered_by_the_fuzzer:
+        return _record_steered(header, lines, out, options, on_verdict)
     summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
     is_in_doubt = summary.doubt and not summary.is_excused
     is_by_skipping = bool(summary.trouble and summary.trouble.reason is Reason.SKIPPED_TIME)
@@ -67,16 +71,48 @@ def record(
     if not (is_in_doubt and (options.settles_doubt or (is_by_skipping and is_a_scenario))):
         return summary
     trusted = _in_real_time(options) if is_by_skipping else options
-    if _comes_back(summary, header, played, trusted):
-        if out and out.is_file():
-            _clear_of_doubt(out)
-        return replace(summary, trouble=None)
+    if _comes_back(summary, header, played, trusted, _RUNS_TO_SETTLE_DOUBT):
+        return _cleared_of_doubt(summary, out)
     if is_by_skipping and is_a_scenario and can_be_replaced(out):
         # A race may stay away on either clock. A failure that skipping causes never does on that.
         tries = (_again(summary, header, played, options) for _ in range(_RUNS_TO_SETTLE_DOUBT))
         if all(tries):
             return _record(header, lines, out, _in_real_time(options), on_verdict)[0]
     return summary
+
+
+def _record_steered(
+    header: Header,
+    lines: Scenario,
+    out: Path | None,
+    options: Options,
+    on_verdict: Callable[[Summary], None],
+) -> Summary:
+    """Makes a steered fuzzing run. Whatever goes wrong in it is told, but it keeps its doubt, and
+    so blames no build, unless the same goes wrong without steering.
+    """
+    unsteered = replace(header, seeds=without_steering(header.seeds))
+    try:
+        summary, played = _record_on_a_true_clock(header, lines, out, options, on_verdict)
+    except ControllerError as error:
+        if not (error.trouble or (error.is_at_start and _fails_to_start(unsteered, options))):
+            error.trouble = STEERING_TROUBLE
+        raise
+    # A farm leaves a violation to its search, and nothing can search for a hang.
+    is_a_finding = options.keeps_unfinished and summary.outcome.reason in _HANGS
+    is_to_settle = options.settles_doubt if summary.violation else is_a_finding
+    is_in_doubt = is_to_settle and summary.outcome.may_be_due_to_steering
+    if is_in_doubt and _comes_back(summary, unsteered, played, options, _RUNS_WITHOUT_STEERING):
+        return _cleared_of_doubt(summary, out)
+    return summary
+
+
+def _fails_to_start(header: Header, options: Options) -> bool:
+    try:
+        _record_on_a_true_clock(header, [], None, options, lambda _summary: None)
+    except ControllerError as error:
+        return error.is_at_start and not error.trouble
+    return False
 
 
 def _in_real_time(options: Options) -> Options:
@@ -90,30 +126,44 @@ def can_be_replaced(out: Path | None) -> bool:
 
 
 def _again(doubted: Summary, header: Header, lines: list[Line], options: Options) -> Summary | None:
-    """Gives the same inputs again, and returns the summary if they lead to the same violation."""
-    assert doubted.violation
+    """Gives the same inputs again, and returns the summary if the run ends in the same way."""
     with suppress(ControllerError):
         again, _ = _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)
+        if doubted.violation is None:
+            return again if again.outcome.reason is doubted.outcome.reason else None
         if again.violation and same_violation(doubted.violation, again.violation):
             return again
     return None
 
 
-def _comes_back(doubted: Summary, header: Header, lines: list[Line], options: Options) -> bool:
-    """Whether the same inputs lead to the same violation in a run that the machine leaves alone."""
-    for _ in range(_RUNS_TO_SETTLE_DOUBT):
+def _comes_back(
+    doubted: Summary, header: Header, lines: list[Line], options: Options, runs: int
+) -> bool:
+    """Whether the same inputs lead to the same ending in a run that the machine leaves alone."""
+    for _ in range(runs):
         if again := _again(doubted, header, lines, options):
+            trouble = again.outcome.trouble
             # A large network makes Winnow lag at every start, however calm the machine is.
-            only_lagged = again.trouble and again.trouble.reason is Reason.FROZEN
-            if not again.trouble or (only_lagged and not again.frozen_s):
+            if not trouble or (trouble.reason is Reason.FROZEN and not again.frozen_s):
                 return True
+            if trouble.reason is Reason.SKIPPED_TIME:
+                options = _in_real_time(options)
     return False
 
 
-def _clear_of_doubt(out: Path) -> None:
-    trace = parse_trace(out.read_bytes())
-    with suppress(CannotSaveError):  # the trace is safe, and only says less than is known
-        save(out, encode_trace(replace(trace, summary=replace(trace.summary, trouble=None))))
+def _cleared_of_doubt(summary: Summary, out: Path | None) -> Summary:
+    """Takes the doubt out of a summary, and out of its trace."""
+
+    def cleared(doubted: Summary) -> Summary:
+        if doubted.obstacle and not doubted.violation:
+            return replace(doubted, obstacle=replace(doubted.obstacle, trouble=None))
+        return replace(doubted, trouble=None)
+
+    if out and out.is_file():
+        trace = parse_trace(out.read_bytes())
+        with suppress(CannotSaveError):  # the trace is safe, and only says less than is known
+            save(out, encode_trace(replace(trace, summary=cleared(trace.summary))))
+    return cleared(summary)
 
 
 def _record_on_a_true_clock(

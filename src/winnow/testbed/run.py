@@ -363,6 +363,7 @@ class Run:
             broken_input=self._failed_inputs.doubt,
             later_code=self._later_code,
             why_time_shows=self._why_time_shows if is_last_word else "",
+            is_steered=self.header.is_steered_by_the_fuzzer,
             crashed_short_of_memory=testbed.crashed_short_of_memory,
             hang=self.prober.hang or "",
             may_have_looped=testbed.spin_watch.may_have_looped,

@@ -141,13 +141,8 @@ class Testbed(Deployment):
         self.relief.look(self.is_still, self._asleep_at_s)
 
     def _take_turn(self, turns: Turns) -> None:
-        """Delivers what is due in a steered run. Once nothing is left, it starts the processes that
-        were waiting for others, so that those all start together.
-        """
-        turns.has_started = self.health.has_started
-        has_sent = self.exchange.send_on(turns.due(self.is_still, self.now_s))
-        after_s = 0.0 if self.is_still and turns.is_at_rest else turns.patience_s
-        if self.supervisor.start_the_due(self.now_s, after_s) or has_sent:
+        """Delivers the messages that are due in a steered run."""
+        if self.exchange.send_on(turns.due(self.is_still, self.now_s)):
             turns.is_at_rest = False
             self.tend()
             self.stir()
@@ -187,8 +182,9 @@ class Testbed(Deployment):
         """
         turns = self.exchange.turns
         is_gathering = turns is not None and turns.gathers_until_s > self.now_s
-        if turns and is_gathering:
-            longest_s = min(longest_s, turns.gathers_until_s - self.now_s)
+        if turns and turns.are_any_waiting:
+            until_s = turns.gathers_until_s if is_gathering else turns.overdue_s
+            longest_s = min(longest_s, max(until_s - self.now_s, 0.0))
         self._stride = self._strides.choose(longest_s, self.is_still)
         if self.clock.pass_time(*self._stride, may_skip=self.is_still or is_gathering):
             self._asleep_at_s = self.now_s
@@ -235,7 +231,7 @@ class Testbed(Deployment):
         order in which a replica reads them does not depend on when it gets a core.
         """
         now_s, network = self.poller.now_s, self.network
-        self.supervisor.tend(now_s, starts_the_due=not self.exchange.turns)
+        self.supervisor.tend(now_s)
         for port in self.control_ports:
             port.tend(now_s)
         if network.next_expiry_s <= now_s:

@@ -15,7 +15,7 @@ from winnow.builds.records import UnfrozenFiles
 from winnow.trace.commands import CommandFate
 from winnow.trace.outcome import CLEAN, EXCUSES, Reason, RunOutcome, Trouble
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.seeds import Seed
+from winnow.trace.seeds import Seed, steering_seed_in
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
@@ -149,6 +149,11 @@ class Header(Struct, frozen=True):
     parts_temporary_files: bool = False
     # Whether the failing exit of a child that serves its command's port is a crash, likewise.
     sees_servers_fail: bool = False
+
+    @property
+    def is_steered_by_the_fuzzer(self) -> bool:
+        """A scenario that names the seed has asked for it, so its failure is taken as it is."""
+        return self.made_by == "fuzz" and steering_seed_in(self.seeds) is not None
 
 
 class Summary(Struct, frozen=True):

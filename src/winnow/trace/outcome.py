@@ -85,11 +85,17 @@ class Reason(StrEnum):
 EXCUSES = (Reason.OUT_OF_MEMORY, Reason.UNCONFIRMED, Reason.TESTBED_FAILED)
 
 
-class Trouble(Struct, frozen=True):
-    """Something that was wrong with the machine during a run."""
+class Trouble(Struct, frozen=True, omit_defaults=True):
+    """Something that Winnow or the machine did to a run, which may explain how it ended."""
 
     reason: Reason
     detail: str
+    is_steering: bool = False  # a seed steered the run, and no run without one has ended alike
+
+
+STEERING_TROUBLE = Trouble(
+    Reason.UNEXPLAINED, "a seed of Winnow's own steered the run's messages and random numbers", True
+)
 
 
 class RunOutcome(Struct, frozen=True, omit_defaults=True):
@@ -108,6 +114,10 @@ class RunOutcome(Struct, frozen=True, omit_defaults=True):
     @property
     def is_judged(self) -> bool:
         return self.ending in ("clean", "violated")
+
+    @property
+    def may_be_due_to_steering(self) -> bool:
+        return self.trouble is not None and self.trouble.is_steering
 
 
 CLEAN = RunOutcome(Reason.INVARIANTS_HELD)

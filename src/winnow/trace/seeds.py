@@ -2,16 +2,17 @@
 
 Python draws a hash seed at each start, which decides the order in which it iterates over a set. A
 bug may strike under one seed and never under another. So Winnow draws the seeds itself and records
-them. A minimized result names a seed only if its bug needs it, and every replay draws the others
-afresh.
+them. A search may keep a recorded seed while it shrinks a trace. But five replays with one seed are
+one sample, so those of a certificate each draw theirs afresh (minimize/certificate.py).
 
 One seed is Winnow's own. A run that has it is *steered*: it decides the order of deliveries
-(testbed/wire/turns.py) and seeds the runtimes' generators (testbed/clock/native/entropy.c). It is
-never drawn afresh, so a replay that does not name it is not steered at all.
+(testbed/wire/turns.py) and seeds Python's generators (testbed/clock/native/entropy.c). It is never
+drawn afresh, so a replay that does not name it is not steered at all. A failure counts against a
+build only once it has come without that seed too (testbed/recorder.py, replay/driver.py).
 """
 
 import random
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -59,16 +60,5 @@ def steering_seed_in(seeds: Iterable[Seed]) -> int | None:
     return next((seed.values[0] for seed in seeds if seed.name == STEERING), None)
 
 
-def simpler_seeds(seeds: tuple[Seed, ...]) -> Iterator[tuple[Seed, ...]]:
-    """Yields simpler versions of a controller's random seeds for minimizing to try, the simplest
-    first.
-
-    It first leaves each seed out, so that it is drawn at random, and then gives all replicas the
-    same value. Another replica may be the leader next time, so a bug that needs its leader's seed
-    comes back most often when they all have it.
-    """
-    for at in range(len(seeds)):
-        yield seeds[:at] + seeds[at + 1 :]
-    for at, seed in enumerate(seeds):
-        for value in seed.values if len(seed.values) > 1 else ():
-            yield (*seeds[:at], Seed(seed.name, (value,)), *seeds[at + 1 :])
+def without_steering(seeds: Iterable[Seed]) -> tuple[Seed, ...]:
+    return tuple(seed for seed in seeds if seed.name != STEERING)

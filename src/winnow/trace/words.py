@@ -161,7 +161,7 @@ def describe_violation(violation: Violation) -> str:
 
 
 def describe_doubt(doubt: str) -> str:
-    return f"its machine may have caused the recorded violation ({doubt})"
+    return f"Winnow or its machine may have caused the recorded violation ({doubt})"
 
 
 def describe_evidence(witness: Witness) -> list[str]:

@@ -23,6 +23,7 @@ from winnow.farm.model.jobs import Job
 from winnow.farm.worker.node import Permit
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.outcome import Reason, Trouble
+from winnow.trace.seeds import STEERING, Seed
 from winnow.trace.violation import Violation, Witness
 
 # ruff: noqa: F811
@@ -95,6 +96,27 @@ def test_a_campaign_is_unjudged_if_its_machine_may_have_caused_a_failure_that_ne
     assert ended.state == "done" and ended.reason.endswith(reason)
     assert ended.found_job and ended.verdict
     assert ended.verdict.name == ("unjudged" if replays == "clean" else "failed")
+
+
+@pytest.mark.parametrize(("share", "verdict"), [(0.0, "unjudged"), (1.0, "failed")])
+def test_a_steered_failure_fails_its_campaign_and_its_night_only_if_it_replays_unsteered(
+    world: World, monkeypatch: pytest.MonkeyPatch, share: float, verdict: str
+) -> None:
+    steered = {"seeds": (Seed(STEERING, (5,)),), "share_with_fresh_seeds": share}
+    bug = dataclasses.replace(PLANTED.bug, **steered)  # type: ignore[arg-type]
+    monkeypatch.setitem(globals(), "PLANTED", replace(PLANTED, bug=bug))
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        (campaign,) = await _ended(world, await _start(world, range(1)))
+        assert campaign.verdict and campaign.verdict.name == verdict
+        report = await _night_ended(world, await _start_night(world, replace(REQUEST, count=4)))
+        assert report.verdict and report.verdict.name == verdict
+        search = world.job(campaign.found_job or "")
+        assert (bool(search.uncertified), bool(search.result)) == (share == 0, share == 1)
+
+    _fail_in_doubt(world, monkeypatch, 2, 0, "alike")
+    world.run(story())
 
 
 @pytest.mark.parametrize("replays", ["clean", "alike"])

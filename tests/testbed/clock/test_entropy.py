@@ -1,9 +1,10 @@
-"""In a steered run, the target's random generators get the same seeds each time."""
+"""Steering gives Python the same random numbers each time, and changes no chosen seed."""
 
 import os
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
@@ -20,41 +21,30 @@ _PYTHON = """
 import random, uuid
 print(random.random(), random.Random().random(), "|", uuid.uuid4(), "|", random.Random(42).random())
 """
+PYTHON = [sys.executable, "-S", "-c", _PYTHON]
+# These seed a generator with a time that they are given.
 _JAVA = """
-import java.util.*;
-import java.util.concurrent.ThreadLocalRandom;
-
 public class Draw {
     public static void main(String[] words) {
-        long now = System.currentTimeMillis();
-        System.out.println(new Random().nextLong() + " " + Math.random() + " "
-            + new Random(now ^ words.hashCode()).nextLong() + " "
-            + ThreadLocalRandom.current().nextLong() + " | " + UUID.randomUUID() + " | "
-            + new Random(42).nextLong() + " " + new Random(1L << 60).nextLong() + " "
-            + (new Random(now).nextLong() == new Random(now).nextLong()));
+        System.out.println(new java.util.Random(Long.parseLong(words[0]) / 1000000).nextLong());
     }
 }
 """
 _GO = """
 package main
 
-import ("fmt"; "math/rand"; "time")
-
-func from(seed int64) int64 { return rand.New(rand.NewSource(seed)).Int63() }
+import ("fmt"; "math/rand"; "os"; "strconv")
 
 func main() {
-    now := time.Now().UnixNano()
-    rand.Seed(time.Now().UnixNano() + 1)
-    fmt.Println(from(now), rand.Int63(), "|", now, "|", from(42), from(now) == from(now))
+    time, _ := strconv.ParseInt(os.Args[1], 10, 64)
+    fmt.Println(rand.New(rand.NewSource(time)).Int63())
 }
 """
 
 
-@pytest.fixture(scope="module", params=["python", "java", "go"])
+@pytest.fixture(scope="module", params=["java", "go"])
 def command(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> list[str]:
     folder = tmp_path_factory.mktemp(request.param)
-    if request.param == "python":
-        return [sys.executable, "-S", "-c", _PYTHON]
     if not shutil.which(compiler := "go" if request.param == "go" else "javac"):
         pytest.skip(f"{compiler} is not installed")
     if compiler == "go":
@@ -64,7 +54,17 @@ def command(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
         return [str(folder / "draw")]
     (folder / "Draw.java").write_text(_JAVA)
     subprocess.run(["javac", folder / "Draw.java"], check=True)
-    return ["java", "-XX:-UsePerfData", "-cp", str(folder), "Draw"]
+    subprocess.run(["jar", "cf", "draw.jar", "Draw.class"], cwd=folder, check=True)
+    archiving = f"-XX:ArchiveClassesAtExit={folder}/classes.jsa"  # which no agent may be beside
+    return [
+        "java",
+        "-XX:-UsePerfData",
+        "-Xlog:disable",
+        archiving,
+        "-cp",
+        f"{folder}/draw.jar",
+        "Draw",
+    ]
 
 
 def printed(
@@ -87,24 +87,30 @@ def all_differ(*draws: list[str]) -> bool:
     return all(len(set(alike)) == len(draws) for alike in zip(*draws, strict=True))
 
 
-def test_one_seed_gives_the_same_draws_on_either_clock_and_ids_that_still_differ(
-    command: list[str],
-) -> None:
-    [(draws, ids, _)] = printed(command, 7)
-    [(draws_again, ids_again, _)] = printed(command, 7, real_time=True)
+def test_one_seed_gives_the_same_draws_on_either_clock_and_ids_that_still_differ() -> None:
+    [(draws, ids, _)] = printed(PYTHON, 7)
+    [(draws_again, ids_again, _)] = printed(PYTHON, 7, real_time=True)
     assert draws == draws_again
     assert all_differ(ids, ids_again)
 
 
-def test_another_seed_process_or_life_draws_other_numbers(command: list[str]) -> None:
-    runs = printed(command, 7, owners="aba") + printed(command, 8)
+def test_another_seed_process_or_life_draws_other_numbers() -> None:
+    runs = printed(PYTHON, 7, owners="aba") + printed(PYTHON, 8)
     assert all_differ(*(draws for draws, _, _ in runs))
 
 
-def test_a_run_that_is_not_steered_draws_afresh(command: list[str]) -> None:
-    assert all_differ(printed(command, None)[0][0], printed(command, None)[0][0])
+def test_a_run_that_is_not_steered_draws_afresh() -> None:
+    assert all_differ(printed(PYTHON, None)[0][0], printed(PYTHON, None)[0][0])
 
 
-def test_a_programs_own_seeds_give_what_they_always_do(command: list[str]) -> None:
+def test_a_python_programs_own_seed_gives_what_it_always_does() -> None:
+    plain = subprocess.run(PYTHON, capture_output=True, text=True, check=True).stdout
+    assert printed(PYTHON, 7)[0][2] == plain.split("|")[2].split()
+
+
+def test_a_time_that_is_used_as_a_seed_gives_what_it_does_outside_winnow(
+    command: list[str],
+) -> None:
+    command = [*command, str(time.time_ns())]
     plain = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-    assert printed(command, 7)[0][2] == plain.split("|")[2].split()
+    assert printed(command, 7) == [[plain.split()]]

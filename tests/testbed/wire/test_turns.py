@@ -5,11 +5,8 @@ from itertools import permutations
 
 from winnow.testbed.policy import Channel
 from winnow.testbed.wire.conditions import InTransit
-from winnow.testbed.wire.turns import Delivery, Turns
+from winnow.testbed.wire.turns import PATIENCE_S, Delivery, Turns
 from winnow.trace.events import MessageRoute
-from winnow.trace.targets.target import Check
-
-PATIENCE_S = 0.3
 
 
 def channel(sender: int, receiver: int, port: str = "store") -> Channel:
@@ -18,9 +15,7 @@ def channel(sender: int, receiver: int, port: str = "store") -> Channel:
 
 
 def new_turns(seed: int = 1) -> Turns:
-    turns = Turns(seed, "controller", Check(grace_s=60))
-    turns.has_started = True
-    return turns
+    return Turns(seed, "controller")
 
 
 def send(turns: Turns, way: Channel, text: str, now_s: float = 0.0) -> bool:
@@ -77,18 +72,25 @@ def test_timers_that_end_a_rest_a_little_apart_are_read_in_the_seeds_order() -> 
         assert one_turn(turns) == []
         send(turns, channel(first, 3), str(first), 5.0)
         assert one_turn(turns, 5.001) == []
-        send(turns, channel(second, 3), str(second), 5.005)
-        orders.append(one_turn(turns, 5.03) + one_turn(turns, 5.03))
+        send(turns, channel(second, 3), str(second), 5.003)
+        orders.append(one_turn(turns, 5.006) + one_turn(turns, 5.006))
     assert orders[0] == orders[1] and len(orders[0]) == 2
 
 
 def test_a_long_spell_of_work_delays_messages_only_once() -> None:
     turns, way = new_turns(), channel(0, 1)
-    assert send(turns, way, "first") and send(turns, way, "second", 0.2)
+    assert send(turns, way, "first") and send(turns, way, "second", PATIENCE_S / 2)
     assert texts(turns.due(False, PATIENCE_S)) == ["first", "second"]
     assert not send(turns, way, "third", 0.4)
     assert one_turn(turns, 0.5) == []
     assert send(turns, way, "fourth", 0.6)
+
+
+def test_no_message_waits_over_ten_milliseconds_however_many_go_before_it() -> None:
+    turns = new_turns()
+    for sender in range(20):
+        send(turns, channel(sender, 30), "a")
+    assert len(one_turn(turns, 0.009) + one_turn(turns, 0.01)) == 20
 
 
 def test_a_channel_that_closes_gets_all_its_messages_in_their_order() -> None:

@@ -144,8 +144,10 @@ def verify(
         attached_log,
         check_recorded_crash,
         log_name,
+        seeds_shared_by,
         verified,
     )
+    from winnow.report.story import seeds_in_words
 
     result = read_trace(path)
     try:
@@ -164,7 +166,10 @@ def verify(
         if logs is not None and log_name(each.number) in result.attachments:
             log = encode_trace(attached_log(result, log_name(each.number)))
             save(made_folder(logs) / f"attempt-{each.number}.trace", log)
-    finish("\n".join([*lines, str(fields["claim"])]), {"ok": True, **fields})
+    seeds = seeds_shared_by(checked.logs.values())
+    claim = [*seeds_in_words(seeds, certificate), str(fields["claim"])]
+    fields |= {"claim": " ".join(claim), "rests_on_seeds": seeds}
+    finish("\n".join([*lines, *claim]), {"ok": True, **fields})
 
 
 def _default_jobs() -> int:

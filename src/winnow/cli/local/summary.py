@@ -58,6 +58,8 @@ def outage_lines(summary: Summary) -> list[str]:
 def doubt_lines(summary: Summary) -> list[str]:
     if not summary.doubt or summary.is_excused:
         return []
+    if summary.outcome.may_be_due_to_steering:
+        return ["  It did not come back without that seed. `winnow minimize` tries harder."]
     return ["  On a calmer machine, `winnow replay` tells whether the inputs alone bring it back."]
 
 

@@ -16,7 +16,7 @@ worker's word, and a worker that does no work is always free, so it would get ev
   night, while the others fuzz the same controller.
 
 No clean run undoes a violation. If the trace has not reached the farm, a campaign waits for it. If
-the trace says that its machine may have caused it, a campaign waits for a replay that fails.
+steering or its machine may have caused it, a campaign waits for an unsteered replay that fails.
 Without those it ends unjudged. A night does not wait, since it judges its failures at its end.
 """
 
@@ -339,7 +339,7 @@ class CampaignRun(JobRun):
                 " (the stores may be short of room)"
             )
         if self._unconfirmed:
-            return f"{HELD_UP}: its machine may have caused its failure, which is being replayed"
+            return f"{HELD_UP}: its failure is in doubt, and is being replayed"
         return super()._why_it_waits()
 
     def progress(self) -> JobProgress:

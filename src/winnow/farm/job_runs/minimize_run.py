@@ -458,7 +458,8 @@ class MinimizeRun(LoggedRun):
             needed_kinds=best.kinds if best else None,
             explanation=result.explanation if result else None,
             uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
-            lead=lead if lead.lead_rate.hits else None,
+            # A lead settles the doubt about a recording (`Job.freeze`), which steered hits cannot.
+            lead=lead if lead.lead_rate.hits and self._search.has_hit_unsteered else None,
             replays=ledger.replays,
             is_by_skipping=ledger.finished.is_by_skipping if ledger.finished else None,
             other_violations=ledger.finished.other_violations if ledger.finished else None,

@@ -327,7 +327,7 @@ class Job(Struct, frozen=True, kw_only=True):
     # It is not certified: it came back while idle time was skipped, and never in real time.
     is_by_skipping: bool = False
     guessed_by: str = ""  # the machine that made `first_guess`, until another has confirmed that
-    recording_doubt: str = ""  # how its machine may have caused the recorded failure
+    recording_doubt: str = ""  # how steering or its machine may have caused the recorded failure
     was_frozen: bool = False  # that machine even stood still
     other_violations: str = ""  # as in `Finished`, at the end of its search
     has_turned_away: bool = False  # the farm did not take a trace that this campaign found
@@ -584,9 +584,10 @@ def _short_hash(*parts: str) -> str:
 
 
 def doubt_about(summary: Summary) -> str:
-    """How its machine may have caused a trace's failure, if replays can settle that.
+    """How steering or its machine may have caused a trace's failure, if replays can settle that.
 
     They cannot for a violation before the first input, which any overload puts in doubt.
     """
     has_inputs = summary.violation and summary.violation.after_input is not None
-    return summary.doubt[:_LONGEST_DOUBT] if has_inputs or summary.frozen_s else ""
+    can_be_settled = has_inputs or summary.frozen_s or summary.outcome.may_be_due_to_steering
+    return summary.doubt[:_LONGEST_DOUBT] if can_be_settled else ""

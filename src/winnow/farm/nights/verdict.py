@@ -94,8 +94,9 @@ def _doubt_about(bug: Bug) -> str:
         )
     if bug.freeze:
         return (
-            f"The failures under {bug.bug} were all recorded while their machines stood still or "
-            "were short of CPU, and no replay has shown whose doing they were."
+            f"The failures under {bug.bug} were all recorded under steering, or while their "
+            "machines stood still or were short of CPU, and no replay has shown whose doing they "
+            "were."
         )
     return ""
 

@@ -204,6 +204,7 @@ class Evidence:
         self._rounds_of = rounds_of
         self.trials: dict[Subsequence, Trial] = {}  # in the order in which they were first started
         self.leads: list[Trial] = []  # those that have hit, from the simplest up
+        self.seeded: list[Trial] = []  # former leads that name seeds, from the simplest up
         self.with_batches: list[Trial] = []
         self.flaky: list[Trial] = []  # those that failed the five replays of a certificate
         self.running: dict[int, Trial] = {}
@@ -297,6 +298,13 @@ class Evidence:
                 if verdict == "flaky":
                     self.flaky.append(trial)
 
+    def set_seeded_aside(self) -> None:
+        """Stops building on the traces that name seeds, and pooling their hits with others'."""
+        for trial in [each for each in self.leads if each.size.seeds]:
+            self.leads.remove(trial)
+            self._by_faults[trial.faults].remove(trial)
+            insort(self.seeded, trial, key=lambda each: each.size)
+
     def revise_rounds(self, replayed: Trial) -> None:
         """Sets the rounds of the traces with these faults anew, now that their rate has changed."""
         for each in self.kin(replayed):
@@ -388,7 +396,8 @@ class Evidence:
 
         A trace whose certifying replays have begun is left as it is.
         """
-        if trial.hits and not trial.has_batch and self.guard.is_another_bug(trial.first_hit):
+        is_open = trial.hits and not trial.has_batch and trial not in self.seeded
+        if is_open and self.guard.is_another_bug(trial.first_hit):
             self._take_hits_back(trial)
 
     def _take_hits_back(self, trial: Trial) -> None:

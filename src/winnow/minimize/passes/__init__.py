@@ -22,6 +22,7 @@ from winnow.minimize.passes import (
     restoring,
     simplifying,
     steadying,
+    unseeding,
 )
 from winnow.minimize.scheduler import Stage
 from winnow.minimize.workbench import Workbench
@@ -77,12 +78,17 @@ STEADYING: Stage = (
         steadying.another_form,
     ],
 )
+GLANCING: Stage = "trying fresh seeds", [unseeding.once]
+UNSEEDING: Stage = GLANCING[0], [unseeding.in_every_way]
 
 
 def stages_for(bench: Workbench, lead: Trial, is_roomy: bool = False) -> list[Stage]:
     """Lists the steps that may improve on the best trace so far (`lead`), in order of priority."""
     if not lead.hits:
         return [LOOKING_WIDELY if is_roomy else LOOKING]
+    if lead.size.seeds:
+        # Orderings go last, since a replay with fresh seeds may need those that a seed makes idle.
+        return [CHECKING, GLANCING, CUTTING, WEEDING, UNSEEDING, SIMPLIFYING, BUILDING_UP]
     if bench.acceptance.is_hopeless:
         # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
         return [CHECKING, STEADYING]

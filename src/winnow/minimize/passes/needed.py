@@ -22,7 +22,6 @@ from winnow.replay.graph import END
 FEW_ENOUGH_TO_TRY_EACH = 5
 MOST_TO_CLOSE_IN_ON = 20  # with many slots
 _FEW_ANSWERS = 2  # a turn does not wait for so many stragglers
-_TRIES_WITH_FRESH_SEEDS = 4
 # Long waits are cut to these shares side by side, each with its chance, down to so many graces.
 _SHARES_OF_THE_WAITS, _FEWEST_GRACES = ((1 / 2, 0.3), (1 / 4, 0.1), (1 / 8, 0.05)), 1.25
 # The chance that one more input of a short trace can go, and that at which it is taken to be
@@ -184,11 +183,6 @@ def each_less_one_for_sure(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         if waits := bench.pacing.gaps_in_place_of(lead.subsequence, gone, lead.orderings or ()):
             cut = replace(cut_of(bench, lead, lead.inputs - {gone}), gaps=waits)
             yield Proposal(cut, chance=0.01, tries=2)
-    # An input may be needed only under a seed that the search has picked. Others may do without it.
-    if lead.subsequence.seeds:
-        for kept in filter(None, bench.groups_of(bench.anchor).each_less_one):
-            unseeded = replace(_with_only(bench, kept), seeds=())
-            yield Proposal(unseeded, chance=0.05, tries=_TRIES_WITH_FRESH_SEEDS)
 
 
 def without_each_input(bench: Workbench) -> Iterator[Subsequence]:

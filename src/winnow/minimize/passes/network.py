@@ -6,8 +6,6 @@ makes three networks around the inputs.
 
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
 from winnow.minimize.candidates import SwitchChoice
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Trial
@@ -29,11 +27,10 @@ def far_fewer_switches(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     the bug does not come back, it is not tried again until half of the inputs have gone.
     """
     if lead.size.inputs <= FEW_INPUTS and lead.size.switches > MANY_SWITCHES:
-        # This must not be lost to one unlucky miss, or to seeds that only suit the large network.
+        # This must not be lost to one unlucky miss.
         smaller = on_network(bench, lead.subsequence, SwitchPicker.as_recorded)
-        forms = [smaller, replace(smaller, seeds=())] if lead.size.seeds else [smaller]
-        for each in forms if smaller != lead.subsequence else ():
-            yield Proposal(each, chance=0.6, least=0.005)
+        if smaller != lead.subsequence:
+            yield Proposal(smaller, chance=0.6, least=0.005)
         return
     larger = bench.evidence.a_little_larger(lead)
     if not any(each.misses and each.size.switches < lead.size.switches for each in larger):

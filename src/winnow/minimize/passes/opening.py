@@ -6,6 +6,8 @@ If the guesses at the cause are good, the whole trace never has to be replayed.
 from collections.abc import Iterator
 from itertools import chain, islice
 
+from msgspec.structs import replace
+
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.evidence.trials import Trial
@@ -84,6 +86,10 @@ def longer_shots(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     """
     trials = [bench.evidence.trial(each) for each in first_guesses(bench, whole)]
     short = [each for each in (*trials, whole) if each.size.inputs <= MAX_INPUTS_WITH_HISTORY]
+    if whole.misses and whole.subsequence != bench.candidates.as_recorded:
+        # The bug may need the recorded seeds, which serve to shrink it (unseeding.py).
+        yield Proposal(bench.candidates.as_recorded, chance=0.5, tries=1 + whole.misses // 2)
+        yield from (Proposal(replace(it.subsequence, seeds=None), tries=1) for it in short[:3])
     if whole.misses:
         for each in map(bench.evidence.trial, _in_own_words(bench, whole)):
             rounds = bench.most_rounds(each.subsequence)

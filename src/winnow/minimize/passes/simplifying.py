@@ -25,7 +25,6 @@ from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.seeds import simpler_seeds
 
 
 def as_before(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
@@ -49,31 +48,23 @@ def as_before(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 
 def plainer_setting(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes the best trace so far on fewer switches, and without the controller's recorded
-    random seeds. A replay draws a seed that is left out afresh.
-
-    Most bugs need neither, so both go at once. Only if that fails is each tried by itself.
-    """
-    candidate, plainest = lead.subsequence, _in_plainest_setting(bench, lead.subsequence)
+    """Proposes the best trace so far on fewer switches."""
+    candidate = lead.subsequence
+    plainest = on_network(bench, candidate, SwitchPicker.fewest)
     yield Proposal(plainest, chance=0.5, is_aside=True)
     if plainest == candidate or is_hopeful(bench, plainest):
         return
     choices = SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours
     for choose in choices:
         yield Proposal(on_network(bench, candidate, choose), chance=0.3, is_aside=True)
-    for seeds in simpler_seeds(bench.candidates.seeds_of(candidate)):
-        yield Proposal(replace(candidate, seeds=seeds), chance=0.6, is_aside=True)
-        if not bench.evidence.trial(replace(candidate, seeds=seeds)).misses:
-            break
 
 
 def in_likely_setting(bench: Workbench, lead: Trial, candidate: Subsequence) -> Subsequence:
-    """Gives a variant of the best trace the switches and seeds that the best trace will probably
-    end with, so that the variant need not be tried again once those have changed.
+    """Gives a variant of the best trace the switches that the best trace will probably end with, so
+    that the variant need not be tried again once those have changed.
     """
-    for change in (_in_plainest_setting, _without_seeds):
-        if is_hopeful(bench, change(bench, lead.subsequence)):
-            return change(bench, candidate)
+    if is_hopeful(bench, on_network(bench, lead.subsequence, SwitchPicker.fewest)):
+        return on_network(bench, candidate, SwitchPicker.fewest)
     return candidate
 
 
@@ -82,14 +73,6 @@ def is_hopeful(bench: Workbench, candidate: Subsequence) -> bool:
     return not (trial.misses or trial.is_unsound or bench.acceptance.is_barred(trial)) and not any(
         each.misses and not each.hits and each.covers(trial) for each in bench.evidence.kin(trial)
     )
-
-
-def _in_plainest_setting(bench: Workbench, candidate: Subsequence) -> Subsequence:
-    return _without_seeds(bench, on_network(bench, candidate, SwitchPicker.fewest))
-
-
-def _without_seeds(bench: Workbench, candidate: Subsequence) -> Subsequence:
-    return replace(candidate, seeds=()) if bench.candidates.seeds_of(candidate) else candidate
 
 
 def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:

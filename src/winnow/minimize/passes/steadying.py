@@ -1,8 +1,8 @@
 """Tries to make a shortened trace reproduce its bug every time, if it does so only now and then.
 
-A *remedy* is a change that the trace may need: a stronger fault, a message that comes late, other
-seeds, more time. The list is fixed by the trace, and all run side by side. Each drops out at its
-first miss, and the others get twice the replays in the next turn:
+A *remedy* is a change that the trace may need: a stronger fault, a message that comes late, more
+time. The list is fixed by the trace, and all run side by side. Each drops out at its first miss,
+and the others get twice the replays in the next turn:
 
     turn                      1    2    3    4    5
     remedies that are left   20   13    9    5    2      for a bug that comes three times in four
@@ -29,7 +29,6 @@ from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Gap, Subsequence
 from winnow.replay.derive.late import late_edges
 from winnow.replay.graph import Edge, sorted_edges
 from winnow.trace.scenarios.rounds import VARIANTS
-from winnow.trace.seeds import simpler_seeds
 
 # A remedy with this chance goes on after a miss, and when the replays for remedies are used up.
 _PROMISING = 0.3
@@ -46,10 +45,9 @@ def should_come_first(bench: Workbench, lead: Trial) -> bool:
 
 
 def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Proposes faults that force what the recording owed to chance, longer outages, the replicas
-    and waits of a later round that hit, and one seed for all replicas. These cost few replays and
-    often work, so they are tried as soon as the best trace so far has missed or has dozens of
-    timing constraints.
+    """Proposes faults that force what the recording owed to chance, longer outages, and the
+    replicas and waits of a later round that hit. These cost few replays and often work, so they are
+    tried as soon as the best trace so far has missed or has dozens of timing constraints.
     """
     candidate, is_shaky = bench.anchor.subsequence, bench.acceptance.is_shaky
     is_swamped = lead.ordering_count > MANY_ORDERINGS
@@ -65,7 +63,7 @@ def stronger_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         # The first form of these inputs that hit has all that has been left out since.
         first = min(bench.acceptance.forms, key=lambda each: each.first_hit_rank)
         is_spotless = first is not lead and not bench.first_rounds.trial(first.subsequence).misses
-        forms += [first.subsequence] if is_spotless else one_seed_for_all(bench, lead)
+        forms += [first.subsequence] if is_spotless else []
     room = _REPLAYS_OF_STRONGER_FAULTS - bench.first_rounds.started_by[stronger_faults.__name__]
     if is_shaky:
         yield from _contest(bench, lead, dict.fromkeys(forms, stronger_faults.__name__), room)
@@ -172,12 +170,11 @@ def lucky_rounds(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
 
 
 def fuller_setting(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
-    """Yields the trace with the faults, seeds, switches or order of events that were recorded.
+    """Yields the trace with the faults, switches or order of events that were recorded.
 
     On a larger network each step takes the controller longer, which may make a race easier to win.
     """
     candidate, candidates = lead.subsequence, bench.candidates
-    yield replace(candidate, seeds=None)
     if candidate.style != "recorded" or candidate.extras:
         yield replace(candidate, orderings=None, style="recorded", extras=())
     if candidate.switches:
@@ -194,17 +191,6 @@ def one_ordering(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     """
     if lead.subsequence.orderings is None and lead.ordering_count > 1:
         yield from chain([keeping(lead, ())], each_alone(lead))
-
-
-def one_seed_for_all(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
-    """Yields copies of the trace in which all replicas get the same one of its random seeds.
-
-    The bug may need the seed of the replica that leads, and another may lead next time.
-    """
-    recorded = bench.outline.seeds
-    for seeds in simpler_seeds(recorded):
-        if len(seeds) == len(recorded):
-            yield replace(lead.subsequence, seeds=seeds)
 
 
 def aimed_input(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:

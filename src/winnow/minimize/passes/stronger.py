@@ -24,7 +24,8 @@ def strong_openings(bench: Workbench) -> list[Subsequence]:
     alone = [each.alone for each in rewrites]
     at_one = (each.alone for each in rewrites if each.is_at_one_replica)
     turned = [replace(each, variant=variant) for each in at_one for variant in (1, 2)]
-    return [bench.candidates.tidied(each) for each in (*alone, *turned)[:_MOST_OPENINGS]]
+    unseeded = (replace(each, seeds=bench.candidates.whole.seeds) for each in (*alone, *turned))
+    return [bench.candidates.tidied(each) for each in islice(unseeded, _MOST_OPENINGS)]
 
 
 def stronger(bench: Workbench, candidate: Subsequence) -> Iterator[Subsequence]:

@@ -34,7 +34,6 @@ class Supervisor:
         self.doubt = ""  # says so if one of those may have been a crash
         self._feature_tests = FeatureTests()
         self._starting: set[Member] = set()  # that had not come up at the last look
-        self._due_since_s: float | None = None
 
     def start(self, machine: int, process: str | None = None) -> bool:
         """Starts the named process, or all of a machine's, if down. Returns whether any was down.
@@ -85,7 +84,7 @@ class Supervisor:
         changes = [each.set_paused(paused) for each in self.machines[machine].named(process)]
         return any(changes)
 
-    def tend(self, now_s: float, *, starts_the_due: bool = True) -> None:
+    def tend(self, now_s: float) -> None:
         for member in self.members:
             self._note_deaths(member)
             member.read_logs()
@@ -98,7 +97,7 @@ class Supervisor:
                 self.on_exit(member)
             elif member.readiness.missing and member.is_running:
                 member.readiness.look(now_s)
-            elif starts_the_due and self._can_start(member):
+            elif self._can_start(member):
                 self.start_together([member])
 
     def _note_come_up(self, member: Member) -> None:
@@ -116,17 +115,6 @@ class Supervisor:
 
     def _can_start(self, member: Member) -> bool:
         return member.is_due and self.machines[member.id.machine].may_start(member)
-
-    def start_the_due(self, now_s: float, after_s: float) -> bool:
-        """Starts all the processes whose `needs` are ready, if one of them could have started
-        `after_s` ago. Returns whether it did.
-        """
-        due = list(filter(self._can_start, self.members))
-        self._due_since_s = (self._due_since_s or now_s) if due else None
-        if self._due_since_s is None or now_s - self._due_since_s < after_s:
-            return False
-        self.start_together(due)
-        return True
 
     def _note_deaths(self, member: Member) -> None:
         if not (process := member.process) or not process.deaths.has_news:

@@ -23,7 +23,6 @@ from winnow.testbed.openflow.control import ControlPort
 from winnow.testbed.pacing.strides import SHORTEST_S
 from winnow.testbed.settling.grace import GraceClock
 from winnow.testbed.settling.hosts import Hosts
-from winnow.testbed.settling.stages import connect, stages_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.outcome import Reason, RunOutcome
 from winnow.trace.violation import Violation
@@ -64,8 +63,6 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     testbed.prepare_judge()
     limit_s = testbed.target.check.startup_s
     deadline_s = testbed.poller.tick() + limit_s
-    stages = stages_of(testbed)
-    testbed.unconnected = {each for stage in stages[1:] for each in stage}
     testbed.supervisor.start_together(testbed.supervisor.members)
 
     def is_decided() -> bool:
@@ -74,10 +71,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
         is_listening = all(port.has_been_reached for port in testbed.control_ports)
         return has_died or (is_ready and is_listening)
 
-    is_in_time = testbed.run_until(is_decided, limit_s)
-    for stage in stages[1:]:
-        connect(testbed, stage, after_a_rest=is_in_time)
-        is_in_time = is_in_time and testbed.run_until(is_decided, limit_s)
+    testbed.run_until(is_decided, limit_s)
     _require_alive(testbed)
     if testbed.crash:  # it lives, but has logged a violation
         return Settled(testbed.crash)

@@ -16,9 +16,11 @@ how long any work took, nor on whether a heartbeat has come in between. Timers t
 turn fire a little apart, in any order. So when a timer ends a rest, the first round is put off for
 a few milliseconds, in which the others fire too.
 
-To the controller this is a network with a short delay. No thread is ordered and no clock is
-stopped. Once a message has waited for `patience_s`, all go, and messages flow freely until the
-controller is next asleep. So a long spell of work delays its heartbeats only once.
+To the controller this is a network with a delay of a few milliseconds, as any real one may have. No
+thread is ordered and no clock is stopped. Once a message has waited for `PATIENCE_S`, all go, and
+messages flow freely until the controller is next asleep. So a long spell of work delays its
+heartbeats only once. A longer wait would order more races, but correct software has timeouts of a
+fraction of a second, and Winnow cannot know them (journal/steering-proves-nothing.md).
 """
 
 import zlib
@@ -28,34 +30,27 @@ from math import inf
 
 from winnow.testbed.policy import Channel
 from winnow.testbed.wire.conditions import InTransit
-from winnow.trace.targets.target import Check
 
-_PATIENCE_IN_STARTUPS = 1 / 8
-_PATIENCE_IN_GRACES, _MOST_PATIENCE_S = 1 / 100, 0.3
-_GATHERING_IN_GRACES, _LONGEST_GATHERING_S = 1 / 1000, 0.025
+PATIENCE_S, _GATHERING_S = 0.01, 0.005
 
 _Queues = dict[Channel, deque[InTransit]]
 Delivery = tuple[Channel, InTransit]
 
 
 class Turns:
-    def __init__(self, seed: int, controller: str, check: Check) -> None:
-        self.has_started = False  # whether the run's start-up is over
+    def __init__(self, seed: int, controller: str) -> None:
         self.is_at_rest = False  # all were asleep with nothing waiting, and no input has come since
         self.gathers_until_s = 0.0
-        self._seed, self._controller, self._check = seed, controller, check
-        self._gathering_s = min(_GATHERING_IN_GRACES * check.grace_s, _LONGEST_GATHERING_S)
+        self._seed, self._controller = seed, controller
         self._this_round: _Queues = {}  # in the order in which they go
         self._next_round: _Queues = {}
         self._this_since_s = self._next_since_s = inf  # when each round's first message was sent
         self._is_overrun = False  # whether messages flow freely, until the controller is asleep
 
     @property
-    def patience_s(self) -> float:
-        """During the start-up no invariant is checked, so a message may wait out a whole boot."""
-        if not self.has_started:
-            return _PATIENCE_IN_STARTUPS * self._check.startup_s
-        return min(_PATIENCE_IN_GRACES * self._check.grace_s, _MOST_PATIENCE_S)
+    def overdue_s(self) -> float:
+        """When the oldest of the waiting messages will have waited long enough."""
+        return (self._this_since_s if self._this_round else self._next_since_s) + PATIENCE_S
 
     @property
     def are_any_waiting(self) -> bool:
@@ -66,7 +61,7 @@ class Turns:
         if self._is_overrun and not self.are_any_waiting:
             return False
         if self.is_at_rest:
-            self.is_at_rest, self.gathers_until_s = False, now_s + self._gathering_s
+            self.is_at_rest, self.gathers_until_s = False, now_s + _GATHERING_S
         if not self._next_round:
             self._next_since_s = now_s
         self._next_round.setdefault(channel, deque()).append(message)
@@ -75,11 +70,11 @@ class Turns:
 
     def due(self, is_still: bool, now_s: float) -> Iterator[Delivery]:
         """Yields the messages that go now. `is_still` says that all processes are asleep."""
+        if self.are_any_waiting and now_s >= self.overdue_s:
+            self._is_overrun = True
+            yield from self.all()
+            return
         if not is_still:
-            since_s = self._this_since_s if self._this_round else self._next_since_s
-            if self.are_any_waiting and now_s - since_s >= self.patience_s:
-                self._is_overrun = True
-                yield from self.all()
             return
         self._is_overrun, self.is_at_rest = False, not self.are_any_waiting
         if now_s < self.gathers_until_s:

@@ -2,7 +2,6 @@
  *
  * All other calls, and waits with no timeout, run at full speed.
  */
-#include "seeds.h"
 #include "timekeeper.h"
 
 #include <fcntl.h>
@@ -149,10 +148,8 @@ static void write_program(void)
         stop_for_other_times();
     for (size_t at = 0; notes_files && at < opening_call_count; at++)
         stop_if(opening_calls[at].number, any, any);
-    if (is_steered) {
+    if (is_steered)
         stop_if(SYS_getrandom, equals(1, TWISTER_BYTES), any);
-        stop_if(SYS_getrandom, equals(2, ASKS_FOR_A_SEED), any);
-    }
     /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
     stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
             (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});

@@ -144,7 +144,6 @@ void continue_hand_over(struct thread *thread)
             break;
         }
         buffer_by_lines(thread);
-        watch_go_seeds(thread);
         ptrace(PTRACE_POKETEXT, thread->id, now.rip, SYSCALL_INSTRUCTION);
         long mapping[6] = {0, 2 * PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1};
         make_it_call(thread, SYS_mmap, mapping);

@@ -284,7 +284,7 @@ static void serve_stop(pid_t id, int signal, int event)
         renewed->hand_over_step = 1;
         renewed->group->catches_faults = false;
         renewed->group->has_forked = had_forked;
-        renewed->group->detours = renewed->group->go_seeding = 0;
+        renewed->group->detours = 0;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
          * It may also have come and gone already, and is then no longer ours to wait for. */
@@ -301,10 +301,6 @@ static void serve_stop(pid_t id, int signal, int event)
     is_ending = false;
     bool is_at_a_call = signal == (SIGTRAP | 0x80);
     note_awake(thread);
-    if (answer_go_seeding(thread, event ? 0 : signal)) {
-        ptrace(thread->is_to_step ? PTRACE_SINGLESTEP : PTRACE_CONT, id, 0, 0);
-        return;
-    }
     may_have_signalled |= thread->is_paused; /* its parent is told that it goes on */
     if (thread->is_socket_timing_out)
         finish_socket_wait(thread);

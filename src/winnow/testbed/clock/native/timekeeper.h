@@ -100,7 +100,6 @@ struct group {
     bool has_known_listeners;         /* it has not run since they were last found to be open */
     long shared_clock, detours;       /* their addresses in it, or 0 until it has made an exec */
     unsigned detour_count;
-    long go_seeding, go_seeding_code; /* a breakpoint's address, or 0, and the word that was there */
 };
 
 struct thread {
@@ -124,7 +123,6 @@ struct thread {
     bool flushes_lines; /* see line_buffering.c. A child inherits this too */
     bool is_targets;    /* of one of the target's processes, not of an input's or another command */
     uint64_t seed;      /* of its random streams, or 0 if it has none. See entropy.c */
-    bool is_to_step;    /* past a breakpoint. See go_seeds.c */
     int64_t lead_at_start_ns; /* how much time had been skipped before it began */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
@@ -212,12 +210,8 @@ bool is_catching_faults(pid_t id);
 bool answer_counter(struct thread *thread);
 
 /* entropy.c */
-int64_t steered_seed(const struct thread *thread, int64_t given);
+#define TWISTER_BYTES 2496 /* the state of a Mersenne Twister */
 bool answer_entropy_call(struct thread *thread, registers *call, long *result);
-
-/* go_seeds.c */
-void watch_go_seeds(struct thread *thread);
-bool answer_go_seeding(struct thread *thread, int signal);
 
 /* threads.c */
 extern struct thread *threads;
