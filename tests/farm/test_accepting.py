@@ -11,6 +11,7 @@ import pytest
 from bench.storage.blob_rig import blob_servers
 from winnow.farm.client import _mark_as_bulk
 from winnow.farm.runtime.accepting import Acceptor
+from winnow.farm.runtime.connections import Connections
 from winnow.farm.runtime.tasks import stop
 
 pytestmark = pytest.mark.anyio
@@ -35,7 +36,8 @@ async def test_the_newest_connection_goes_first_and_one_that_has_left_gets_no_ha
         clients[0].close()
         clients[3].close()
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        accepting = asyncio.create_task(Acceptor(listener, asyncio.Protocol, tls).run())
+        acceptor = Acceptor(listener, asyncio.Protocol, tls, Connections(100))
+        accepting = asyncio.create_task(acceptor.run())
         await asyncio.wait_for(first_has_begun.wait(), 60)
         await stop(accepting)
     assert begun == [ports[4], ports[2], ports[1]]
@@ -69,7 +71,8 @@ async def test_neither_a_question_nor_an_upload_is_buried_under_a_crowd_of_the_o
         for client in clients:
             client.sendall(_hello(is_bulk=crowd_is_bulk == (client is not clients[0])))
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        accepting = asyncio.create_task(Acceptor(listener, asyncio.Protocol, tls).run())
+        acceptor = Acceptor(listener, asyncio.Protocol, tls, Connections(100))
+        accepting = asyncio.create_task(acceptor.run())
         await asyncio.wait_for(all_have_begun.wait(), 60)
         await stop(accepting)
         assert clients[0].getsockname()[1] in begun[:2]

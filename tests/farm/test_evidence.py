@@ -6,14 +6,21 @@ import re
 import secrets
 import tarfile
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.rig import Rig, local_farm, wait_until
+from tests.farm.bugs.failures import failure as a_job
 from tests.minimize.toy import failure, make_target
 from winnow.farm.client import Client
+from winnow.farm.frontend.evidence import log_with_evidence
+from winnow.farm.model.jobs import Replaying
+from winnow.farm.records.history import AttemptRow
 from winnow.report import evidence
+from winnow.trace.errors import BadInputError
 
 FAULTY = """
 def react(switch):
@@ -89,3 +96,40 @@ def test_an_archive_names_what_does_not_fit_and_follows_no_link(
     kept = files_in(archive)
     assert re.findall(rb"(?m)^\w+", kept.pop("left-out.txt")) == [b"state", b"noise"]
     assert kept == {name: files[name] for name in ("log", "core")} and len(archive) < 50_000
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "mode"),
+    [
+        ("evidence/../.gdbinit", tarfile.REGTYPE, 0o644),
+        (".bashrc", tarfile.REGTYPE, 0o644),
+        ("/evidence/log", tarfile.REGTYPE, 0o644),
+        ("evidence/logs", tarfile.SYMTYPE, 0o644),
+        ("evidence/logs", tarfile.LNKTYPE, 0o644),
+        ("evidence/disk", tarfile.BLKTYPE, 0o644),
+        ("evidence/program", tarfile.REGTYPE, 0o4755),
+    ],
+)
+def test_an_archive_that_would_unpack_to_more_than_plain_files_is_rejected(
+    name: str, kind: bytes, mode: int, tmp_path: Path
+) -> None:
+    (tmp_path / ("a long name, é " * 9)).write_text("a line")
+    evidence.require_plain_archive(evidence.archive_of(tmp_path))
+    member, archive = tarfile.TarInfo(name), io.BytesIO()
+    member.type, member.mode = kind, mode
+    with tarfile.open(fileobj=archive, mode="w:gz") as opened:
+        opened.addfile(member)
+    for flawed in (archive.getvalue(), evidence.archive_of(tmp_path)[:40], b""):
+        with pytest.raises(BadInputError, match="its evidence"):
+            evidence.require_plain_archive(flawed)
+
+
+@pytest.mark.anyio
+async def test_a_job_goes_on_offering_the_evidence_that_it_offered_first() -> None:
+    job = replace(a_job("own", None), replaying=Replaying(3, None, keeps_evidence=True))
+    rows = [
+        AttemptRow(number, "", 1, False, number, 0, "reproduced", ended_unix_s=end_s, log=log)
+        for number, end_s, log in ((1, 9.0, "slow"), (2, 5.0, "quick"))
+    ]
+    coordinator = Mock(frontend=Mock(history=AsyncMock(return_value=Mock(attempts=rows))))
+    assert await log_with_evidence(coordinator, job) == "quick"

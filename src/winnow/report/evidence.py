@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from winnow.report.pcapng import pcapng_of
 from winnow.testbed.processes.evidence import LEFT_OUT
+from winnow.trace.errors import BadInputError
 from winnow.trace.file import encode_trace, read_trace
 from winnow.trace.output import EVIDENCE
 from winnow.trace.removal import remove_folder
@@ -70,6 +71,22 @@ def archive_of(folder: Path) -> bytes:
     left_out = left_out[:_MOST_LISTED_BYTES]
     last = _entry(Path(LEFT_OUT), len(left_out), io.BytesIO(left_out)) if left_out else ()
     return bytes(archive + _packed([*last, bytes(2 * tarfile.BLOCKSIZE)], 2 * _MOST_LISTED_BYTES))
+
+
+def require_plain_archive(archive: bytes) -> None:
+    """Raises BadInputError unless it unpacks to plain files in one folder, as `archive_of`'s do.
+
+    Developers unpack it on their own machines, and it comes from one worker.
+    """
+    try:
+        with tarfile.open(fileobj=io.BytesIO(archive), mode="r:gz") as opened:
+            for each in opened:
+                folder, *names = each.name.split("/")
+                is_inside = folder == "evidence" and names and ".." not in names
+                if not (is_inside and each.type == tarfile.REGTYPE and each.mode | 0o755 == 0o755):
+                    raise BadInputError(f"its evidence has {each.name!r}, which is no plain file")
+    except (tarfile.TarError, OSError, EOFError, zlib.error) as error:
+        raise BadInputError(f"its evidence is no archive: {error}") from error
 
 
 def _entry(

@@ -16,6 +16,7 @@ from winnow.trace.hashing import blob_id
 
 MAGIC = b"\x89WINNOW-"
 _HEAD = struct.Struct(f">{len(MAGIC)}s32sI")
+HEAD_BYTES = _HEAD.size
 # A smaller part is not worth a second call to the stores.
 _LEAST_CUT_BYTES = 2**18
 
@@ -39,6 +40,12 @@ def files_named_by(data: bytes) -> str | None:
     return _HEAD.unpack_from(data)[1].hex() if is_slim else None
 
 
+def place_of_the_part(slim: bytes) -> int:
+    """How many bytes of the whole trace come before the part."""
+    place: int = _HEAD.unpack_from(slim)[2]
+    return place
+
+
 def put_files_back(slim: bytes, part: bytes) -> bytes:
-    cut = _HEAD.size + _HEAD.unpack_from(slim)[2]
+    cut = _HEAD.size + place_of_the_part(slim)
     return slim[_HEAD.size : cut] + part + slim[cut:]

@@ -138,7 +138,8 @@ class Triage:
 
         def decide() -> Decision:
             found = self.bug(bug)
-            whole = tuple(known.job if (known := self._catalog.find(it)) else it for it in jobs)
+            named = {it: self._catalog.find(it, self.team) for it in jobs}
+            whole = tuple(known.job if (known := named[it]) else it for it in jobs)
             if not jobs and not found.merged:
                 raise BadInputError(
                     f"nothing was merged into bug {bug} (name the jobs to split off)"

@@ -1,31 +1,26 @@
 """The program of one coordinator: its scheduling, its HTTP server, and its housekeeping."""
 
 import asyncio
-import contextlib
 import gc
 import logging
 import os
 import socket
 import sys
 import uuid
-from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-
-import uvicorn
-from fastapi import FastAPI
 
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.coordinator.processes import FurtherProcesses, own_sessions
 from winnow.farm.frontend.api.app import make_app
-from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.farm.frontend.api.connections import Server
 from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.runtime import expiry, service
-from winnow.farm.runtime.accepting import BACKLOG, Acceptor
+from winnow.farm.runtime.accepting import BACKLOG
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.client import connect
@@ -48,37 +43,6 @@ ASK_FOR_CERTIFICATES_EVERY_S = 60
 COLLECT_EVERY = 20_000
 # The event loop waits this long for the interpreter after each system call, while a thread plans.
 SWITCH_THREADS_EVERY_S = 0.0005
-
-
-class _Server(uvicorn.Server):
-    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
-        """Keeps its one socket from uvicorn, since an `Acceptor` takes the connections."""
-        (self._listener,) = sockets or []
-        self._listener.listen(BACKLOG)
-        await super().startup([])
-
-    @contextlib.contextmanager
-    def capture_signals(self) -> Iterator[None]:
-        """Turns uvicorn's graceful shutdown off. Clients must cope with a sudden end anyway."""
-        yield
-
-    async def main_loop(self) -> None:
-        """Hangs up as it ends. Otherwise uvicorn would answer each request that is cancelled with
-        500, although it may have made a job.
-        """
-        new_protocol = partial(GuardedProtocol, self.config, self.server_state, {})
-        acceptor = Acceptor(self._listener, new_protocol, self.config.ssl)
-        try:
-            await keep_running(self._keep_the_date(), acceptor.run())
-        finally:
-            for connection in [*self.server_state.connections]:
-                connection.transport.abort()
-
-    async def _keep_the_date(self) -> None:
-        """All that uvicorn's own loop would do for us, for which it wakes ten times a second."""
-        while True:
-            await self.on_tick(0)
-            await next_tick(1)
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
@@ -116,7 +80,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             context.keep_watch(),
             coordinator.roster.keep(storage.bus, context.tokens),
             _start_afresh_if_replaced(storage.ledger, further),
-            _Server(_settings_for(app)).serve([for_children]),
+            Server(app).serve([for_children]),
             Checkers(coordinator, context.tokens, unix_socket).keep(),
             _stop_if_outdated(storage.ledger),
             _keep_archiving(coordinator),
@@ -127,7 +91,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             pem = _write_identity(config.identity, folder) if config.identity else None
             logger.info("coordinator %s listens at %s", session, listener.getsockname())
             duties += [
-                _Server(_settings_for(app, pem)).serve([listener]),
+                Server(app, pem).serve([listener]),
                 storage.keep_trying_the_blobs(),
                 further.keep_enough(config),
                 _keep_dating_certificates(config, name, context.certificate_expiries),
@@ -137,20 +101,6 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         if config.retention_days is not None:
             duties.append(_keep_sweeping(coordinator, config.retention_days))
         await keep_running(*duties)
-
-
-def _settings_for(app: FastAPI, pem: Path | None = None) -> uvicorn.Config:
-    return uvicorn.Config(
-        app,
-        http=GuardedProtocol,
-        lifespan="off",
-        ws="none",
-        log_config=None,
-        access_log=False,
-        server_header=False,
-        timeout_keep_alive=30,
-        ssl_certfile=pem,
-    )
 
 
 async def _start_afresh_if_replaced(ledger: ReplicatedLedger, further: FurtherProcesses) -> None:

@@ -32,7 +32,10 @@ async def log_with_evidence(coordinator: Coordinator, job: Job) -> str | None:
     if not (job.replaying and job.replaying.keeps_evidence):
         return None
     rows = (await coordinator.frontend.history(job)).attempts
-    return next((it.log for it in rows if it.outcome == "reproduced" and not it.voided), None)
+    hits = (each for each in rows if each.outcome == "reproduced" and not each.voided)
+    # By their ends, so that a replay which ends later does not change what was offered before.
+    first = min(hits, key=lambda each: each.ended_unix_s or 0, default=None)
+    return first.log if first else None
 
 
 async def evidence_of(coordinator: Coordinator, job: Job) -> bytes:

@@ -4,15 +4,15 @@ Another team's work is reported as not being there, in the same words as what do
 The farm's operators can find every team's jobs, files and bugs.
 """
 
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from winnow.farm.bugs.service import Triage
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.ownership import TeamFiles
 from winnow.farm.model import ids
 from winnow.farm.model.jobs import OPEN_STATES, REPLAYS, Job, NotFoundError
 from winnow.farm.model.teams import DEFAULT_TEAM
-from winnow.farm.records.job_archives import archived_jobs
 from winnow.farm.records.run_tally import RunTally, tally_since
 from winnow.farm.records.tokens import TokenBook, TokenHolder
 
@@ -90,34 +90,7 @@ class TeamView:
     def tally_since(self, since_unix_s: float) -> RunTally:
         return tally_since(self.coordinator.catalog, since_unix_s, self.holder.team)
 
-    async def require_file(self, blob: str) -> None:
-        """Raises NotFoundError unless the team may read this trace or build, and run it."""
+    @property
+    def files(self) -> TeamFiles:
         is_alone = self.tokens.weights.keys() == {DEFAULT_TEAM}
-        if not (is_alone or self.holder.is_operator or await self._has_file(blob)):
-            raise NotFoundError(f"there is no trace {blob}")
-
-    async def _has_file(self, blob: str) -> bool:
-        desk, team = self.coordinator.frontend, self.holder.team
-        await self.triage.refresh()
-        if any(each.blob == blob for each in self.triage.sorter.states.stored):
-            return True
-        if team in await desk.teams_with(blob):
-            return True
-        # Only a job's history names a replay's log. The log's build says which ones to read.
-        if (build := await desk.build_in(blob)) is None:
-            return False
-        async for job in self._jobs_of_the_team():
-            if blob in (job.result, job.uncertified):
-                return True
-            if job.kind == "replay" or (job.build and job.build.digest == build.digest):
-                told = await desk.history(job)
-                if blob in (*(it.log for it in told.attempts), *(it.result for it in told.reports)):
-                    return True
-        return False
-
-    async def _jobs_of_the_team(self) -> AsyncIterator[Job]:
-        for job in self.coordinator.catalog.jobs(team=self.holder.team):
-            yield job
-        async for job in archived_jobs(self.coordinator.storage):
-            if job.team == self.holder.team:
-                yield job
+        return TeamFiles(self.coordinator, self.holder.team, is_alone or self.holder.is_operator)

@@ -7,13 +7,14 @@ must have checked with `Storage.require_writable` that the stores can take it.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from winnow.builds.records import Bundle
 from winnow.diagnosis.record import FIRST_GUESS
 from winnow.farm.bugs.records import (
     MAX_REPLAYS_IN_A_JOB,
@@ -51,13 +52,14 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover, records_in
 from winnow.trace.output import EVIDENCE
 from winnow.trace.slim import files_named_by
-from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import OLD_BUILDS_FOLDER, Target
 
 _PAUSES_FOR_A_CLEAN_RUN_S = [2.0**doublings for doublings in range(17)]  # a day and a half in all
 _MOST_TURNED_AWAY = 8  # traces that a job's record names
 _PAGE_OF_A_HISTORY = 200
 _TRIES_TO_CLOSE = 5  # the owner of a busy job may always write first
+_MOST_REMEMBERED = 1000  # files, with the bundles that each names
 _LOST_BUNDLE = b'{"type":"Lost"}'
 
 CREATE_AT_ONCE = 32
@@ -96,6 +98,7 @@ class Frontend:
         # What workers send has a slot of its own, so that it cannot keep users' traces out.
         self._users_slots = asyncio.Semaphore(EXAMINE_AT_ONCE)
         self._workers_slot = asyncio.Semaphore(1)
+        self._bundles: dict[tuple[str, object], list[Bundle]] = {}  # the least recently used first
         self._latest_plans: tuple[list[str], list[CampaignPlan]] = [], []  # with their blobs
 
     async def submit(
@@ -198,6 +201,8 @@ class Frontend:
         run = self._catalog.get(campaign)
         if guessed_by:
             await self._require_made_by(run, data, cover, build)
+        elif run:
+            await self.require_own_bundles(cover.header.target.bundles, run.team)
         job = replace(self._finding(run, campaign, cover, trace, build), guessed_by=guessed_by)
         await self._register(data, cover, trace, job.submitted_by, job.team)
         with _partly_done():
@@ -273,6 +278,7 @@ class Frontend:
             data, cover, _ = await self._fetch_a_workers(trace)
             if cover.header.made_by == "fuzz":
                 team = _commission_of(self._catalog.get(campaign)).team
+                await self.require_own_bundles(cover.header.target.bundles, team)
                 await self._register(data, cover, trace, f"campaign {campaign}", team)
 
     async def _fetch_a_workers(self, trace: str) -> tuple[bytes, Cover, Build]:
@@ -372,14 +378,39 @@ class Frontend:
         logs = await asyncio.gather(*(self._marks_in(f"{it}.{blob}") for it in ("trace", "bundle")))
         return self._catalog.teams_with(blob).union(*(teams for teams, _ in logs))
 
+    async def has_acknowledged(self, trace: str, team: str) -> bool:
+        return team in (await self._marks_in(f"trace.{trace}"))[0]
+
     async def build_in(self, blob: str) -> Build | None:
         """The build that this stored trace carries. None if there is no such trace."""
-        blobs = self._storage.blobs
-        with suppress(store.NoSuchBlobError, BadInputError):
-            if await blobs.size_bytes(blob) <= MAX_FILE_BYTES:
-                whole = await whole_trace(await blobs.get(blob), blobs)
-                return (await _examine(whole, self._users_slots))[2]
+        with suppress(BadInputError):
+            return (await _examine(await self._whole(blob), self._users_slots))[2]
         return None
+
+    async def bundles_of_trace(self, trace: str) -> list[Bundle]:
+        return await self._bundles_of(trace, _target_of_trace)
+
+    async def bundles_of_build(self, build: str) -> list[Bundle]:
+        return await self._bundles_of(build, decode_build)
+
+    async def _bundles_of(self, blob: str, read: Callable[[bytes], Target]) -> list[Bundle]:
+        """A check of a fix names one large build in hundreds of requests, so this is remembered."""
+        if (bundles := self._bundles.pop((blob, read), None)) is None:
+            async with self._users_slots:
+                bundles = (await vet(read, await self._whole(blob))).bundles
+        self._bundles[blob, read] = bundles
+        if len(self._bundles) > _MOST_REMEMBERED:
+            del self._bundles[next(iter(self._bundles))]
+        return bundles
+
+    async def _whole(self, blob: str) -> bytes:
+        blobs = self._storage.blobs
+        try:
+            if await blobs.size_bytes(blob) > MAX_FILE_BYTES:
+                raise BadInputError(f"{blob} is larger than any trace or build")
+            return await whole_trace(await blobs.get(blob), blobs)
+        except store.NoSuchBlobError:
+            raise NotFoundError(f"the farm has no trace or build {blob}") from None
 
     async def evidence_in(self, log: str) -> bytes | None:
         """The archive that a replay's log carries, if it was asked to keep its evidence."""
@@ -390,11 +421,14 @@ class Frontend:
 
     async def _marks_in(self, log: str) -> tuple[set[str], int]:
         """The teams that have saved a file, or none while it is lost, and its log's version."""
-        page = await self._storage.ledger.read(log)
-        marks = [msgspec.json.decode(entry, type=_Mark) for entry in page.entries]
+        marks, version = await self._read_marks(log)
         if marks and marks[-1].type == "Lost":
-            return set(), page.version
-        return {mark.team for mark in marks if mark.type == "Saved"}, page.version
+            return set(), version
+        return {mark.team for mark in marks if mark.type == "Saved"}, version
+
+    async def _read_marks(self, log: str) -> tuple[list[_Mark], int]:
+        page = await self._storage.ledger.read(log)
+        return [msgspec.json.decode(entry, type=_Mark) for entry in page.entries], page.version
 
     async def _mark_as_saved(self, bundle: str, by: str, team: str) -> None:
         mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True, team=team))
@@ -426,6 +460,16 @@ class Frontend:
                 raise BadInputError(
                     f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
                     f"(first send it with PUT /v1/bundles/{bundle.blob_id})"
+                )
+
+    async def require_own_bundles(self, bundles: Iterable[Bundle], team: str) -> None:
+        """Refuses a bundle that the team has never sent. One that has been lost since may stay."""
+        for bundle in bundles:
+            marks, _ = await self._read_marks(f"bundle.{bundle.blob_id}")
+            if not any(mark.type == "Saved" and mark.team == team for mark in marks):
+                raise BadInputError(
+                    "the farm does not have a bundle that it names "
+                    f"(first send that with PUT /v1/bundles/{bundle.blob_id})"
                 )
 
     async def start_replays(
@@ -588,6 +632,10 @@ async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, B
     """Checks a trace file, and gives its header and summary, its id, and its build."""
     async with slots:
         return await asyncio.to_thread(_identify, data, await vet(parse_cover, data))
+
+
+def _target_of_trace(data: bytes) -> Target:
+    return parse_cover(data).header.target
 
 
 def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:

@@ -196,7 +196,7 @@ class Catalog:
         rows = self._database.execute(query, [short, f"{short}~", team])
         return ids.starting_with(short, (each for (each,) in rows))
 
-    def find(self, short: str, team: str | None = None) -> Job | None:
+    def find(self, short: str, team: str | None) -> Job | None:
         """The job whose id is `short` or begins with it. Raises BadInputError if several do."""
         job = self.get(ids.the_only(short, self.starting_with(short, "job", team)) or short)
         return job if job and team in (None, job.team) else None

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from winnow.farm.config import BULK_PROTOCOL
+from winnow.farm.runtime.connections import Connections
 
 BACKLOG = 2048
 HELLO_BYTES = 4096
@@ -31,7 +32,9 @@ class Acceptor:
         listener: socket.socket,
         new_protocol: Callable[[], asyncio.Protocol],
         tls: ssl.SSLContext | None,
+        connections: Connections,
     ) -> None:
+        self._connections = connections
         self._listener = listener
         self._new_protocol = new_protocol
         self._tls = tls
@@ -109,5 +112,8 @@ class Acceptor:
             connection.close()
             return
         loop = asyncio.get_running_loop()
-        with suppress(OSError):
-            await loop.connect_accepted_socket(self._new_protocol, connection, ssl=self._tls)
+        admitted = self._connections.admit(connection, self._new_protocol())
+        try:
+            await loop.connect_accepted_socket(lambda: admitted, connection, ssl=self._tls)
+        except OSError:
+            self._connections.move(admitted, None)

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import logging
 import os
+import resource
 import signal
 import ssl
 import sys
@@ -45,6 +46,9 @@ def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
 
 async def until_signalled(node: Coroutine[Any, Any, None]) -> None:
     """Runs a node's main coroutine, and cancels it at SIGTERM or SIGINT."""
+    # Each connection, sandbox and transfer takes descriptors, and a shell allows only 1,024.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     loop, serving = asyncio.get_running_loop(), asyncio.create_task(node)
     loop.set_exception_handler(_exit_if_a_task_failed)
     for number in (signal.SIGTERM, signal.SIGINT):

@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import logging
 import random
-import resource
 import socket
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -37,9 +36,6 @@ logger = logging.getLogger(__name__)
 
 async def serve(config_path: Path, name: str, folder: Path, cores: Sequence[int] = ()) -> None:
     config = load_worker_config(config_path)
-    # Sandboxes and transfers take some 20 files for each worker, and a shell allows only 1,024.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # Each worker needs threads of its own, or one job's slow files would hold up all the others.
     threads = ThreadPoolExecutor(THREADS_FOR_EACH_WORKER * (len(cores) + 1))
     asyncio.get_running_loop().set_default_executor(threads)

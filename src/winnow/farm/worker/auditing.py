@@ -25,6 +25,7 @@ from winnow.minimize.certificate import (
 from winnow.replay.attempt import ATTEMPT
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
+from winnow.report.evidence import require_plain_archive
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import parse_cover, parse_trace
@@ -61,6 +62,8 @@ def check_log(
     for flaw, is_there in flaws.items():
         if is_there:
             raise BadInputError(f"its log {flaw}")
+    if EVIDENCE in log.attachments:
+        require_plain_archive(log.attachments[EVIDENCE])
 
 
 def _is_same_plan(logged: ReplayPlan | None, derived: ReplayPlan) -> bool:

@@ -20,6 +20,7 @@ from winnow.night.counts import ShiftCounts
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.outcome import CLEAN, RunOutcome
+from winnow.trace.slim import files_named_by
 from winnow.trace.targets.target import Target
 
 LENGTH = struct.Struct(">I")
@@ -134,6 +135,11 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     outcome: RunOutcome = CLEAN  # of a fuzzing run
     trace: bytes | None = None  # of a single clean run, or of one that could not be judged
     complaint: str | None = None  # what is wrong with the trace or the target
+
+    def __post_init__(self) -> None:
+        # A team's own code runs in the child, and a slim trace could name another team's file.
+        if any(files_named_by(each or b"") for each in (self.file, self.explanation, self.trace)):
+            raise ValueError("only the worker may cut a part out of a file")
 
 
 def frame(message: ChildRequest | ChildAnswer) -> bytearray:

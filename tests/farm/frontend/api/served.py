@@ -7,13 +7,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-import uvicorn
-
 from tests.farm.storage.access.memory import Contents, MemoryStorage
 from winnow.farm.config import Access, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend.api.app import make_app
-from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.farm.frontend.api.connections import Server
+from winnow.farm.runtime.tasks import stop
 from winnow.minimize.search import Limits
 
 TOKENS = (
@@ -49,12 +48,9 @@ def served(
             "secret",
             access=ACCESS,
         )
-        settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
-        server = uvicorn.Server(settings)
-        serving = asyncio.create_task(server.serve([listener]))
+        serving = asyncio.create_task(Server(app).serve([listener]))
         await asyncio.to_thread(is_over.wait)
-        server.should_exit = server.force_exit = True
-        await serving
+        await stop(serving)
 
     thread = threading.Thread(target=asyncio.run, args=(serve(),))
     thread.start()

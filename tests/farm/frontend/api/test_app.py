@@ -57,11 +57,24 @@ def _is_untouched(farm: Served) -> bool:
     return not farm.storage.contents.appends and not farm.storage.contents.blobs
 
 
-def _begin_upload(farm: Served, size_bytes: int, part: bytes, query: str = "") -> socket.socket:
+def _begin_upload(farm: Served, size_bytes: int, part: bytes) -> socket.socket:
     connection = socket.create_connection(("127.0.0.1", farm.port))
-    head = f"POST /v1/traces{query} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer s\r\n"
+    head = "POST /v1/traces HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer s\r\n"
     connection.sendall(f"{head}Content-Length: {size_bytes}\r\n\r\n".encode() + part)
     return connection
+
+
+def _begin_uploads(
+    farm: Served, count: int, size_bytes: int, query: str = ""
+) -> list[socket.socket]:
+    """Returns once each has been let in or pushed back."""
+    head = f"POST /v1/traces{query} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer s\r\n"
+    head += f"Expect: 100-continue\r\nContent-Length: {size_bytes}\r\n\r\n"
+    uploads = [socket.create_connection(("127.0.0.1", farm.port), 60) for _ in range(count)]
+    for upload in uploads:
+        upload.sendall(head.encode())
+    assert {upload.recv(12)[-3:] for upload in uploads} <= {b"100", b"429"}
+    return uploads
 
 
 def test_a_trace_comes_back_byte_for_byte(http: httpx.Client) -> None:
@@ -218,8 +231,7 @@ def test_a_refusal_never_leaves_a_job_behind(farm: Served, http: httpx.Client) -
 
 def test_uploads_beyond_the_room_are_pushed_back(farm: Served, http: httpx.Client) -> None:
     count = intake.ROOM_BYTES // MAX_TRACE_BYTES
-    uploads = [_begin_upload(farm, MAX_TRACE_BYTES, b"x", "?minimize=false") for _ in range(count)]
-    http.get("/v1/jobs")
+    uploads = _begin_uploads(farm, count, MAX_TRACE_BYTES, "?minimize=false")
     response = http.post("/v1/traces", content=TRACE)
     assert (response.status_code, response.headers["Retry-After"]) == (429, "1")
     for upload in uploads:
@@ -267,8 +279,7 @@ def test_a_burst_of_searches_is_pushed_back_and_keeps_out_no_urgent_job_or_other
     size_bytes: int, farm: Served, http: httpx.Client
 ) -> None:
     count = math.ceil(intake.ROOM_BYTES / size_bytes)
-    burst = [_begin_upload(farm, size_bytes, b"x") for _ in range(count)]
-    http.get("/v1/jobs")
+    burst = _begin_uploads(farm, count, size_bytes)
     queries = ("priority=urgent", "minimize=false", "priority=normal")
     codes = [http.post(f"/v1/traces?{each}", content=TRACE).status_code for each in queries]
     for upload in burst:

@@ -7,11 +7,9 @@ from typing import Any
 
 import httpx
 import pytest
-import uvicorn
 import uvloop
 
-from winnow.farm.coordinator.__main__ import _Server
-from winnow.farm.frontend.api.connections import GuardedProtocol
+from winnow.farm.frontend.api.connections import Server
 from winnow.farm.runtime.tasks import stop
 
 
@@ -26,8 +24,7 @@ def test_a_request_that_is_under_way_gets_no_status_that_would_call_it_failed() 
             has_begun.set()
             await asyncio.Future()
 
-        settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
-        serving = asyncio.create_task(_Server(settings).serve([listener]))
+        serving = asyncio.create_task(Server(app).serve([listener]))
         await has_begun.wait()
         await stop(serving)
 

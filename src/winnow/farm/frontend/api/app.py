@@ -61,7 +61,7 @@ async def _no_refusal_after_a_write() -> AsyncIterator[None]:
         try:
             yield
         except (ApiError, StoreError) as error:
-            is_refusal = isinstance(error, StoreError) or STATUS_OF[error.code] == 503
+            is_refusal = isinstance(error, StoreError) or STATUS_OF[error.code] in (429, 503)
             if is_refusal and changes.has_written:
                 raise UnknownOutcomeError(str(error)) from error
             raise

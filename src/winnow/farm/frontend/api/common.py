@@ -3,6 +3,7 @@
 import asyncio
 import uuid
 from collections.abc import Awaitable, Callable, Hashable, Iterable
+from contextlib import AbstractAsyncContextManager
 from functools import partial
 from typing import Annotated, TypeVar, get_args
 
@@ -13,6 +14,8 @@ from markupsafe import Markup
 from winnow.farm.bugs.service import Triage
 from winnow.farm.config import Access, Right, Token
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.frontend.api.allowances import Allowance
+from winnow.farm.frontend.api.connections import note_the_holder
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
 from winnow.farm.frontend.api.overload import OverloadWatch
 from winnow.farm.frontend.team_view import TeamView
@@ -29,7 +32,9 @@ from winnow.trace.blocks import MAX_FILE_BYTES
 # A refusal must reach the user within 5 s, the start of the command included.
 PROOF_PATIENCE_S = 3.0
 DOUBTFUL_PROOF_PATIENCE_S = 1.0
+# For each token: its uploads of bundles, and the answers that may take much memory to make.
 BUNDLES_AT_ONCE = 2
+LARGE_READS_AT_ONCE, WAIT_TO_READ_S = 8, 5.0
 # Those who read pages must not crowd out the coordinator's real work.
 DRAWINGS_AT_ONCE = 4
 
@@ -65,9 +70,8 @@ class Context:
         self.certificate_expiries: dict[str, float] = {}  # as Unix times, by node
         # A proof calls every store. With one for each request, a burst would drown their answers.
         self._proofs_of_room = SharedRead(lambda: self.storage.require_writable())
-        # Anyone may post to the sign-in form, and must not take the room that traces need.
-        self.form_intake = Intake()
-        self.bundle_uploads = asyncio.Semaphore(BUNDLES_AT_ONCE)
+        self.bundle_uploads = Allowance(BUNDLES_AT_ONCE)
+        self._large_reads = Allowance(LARGE_READS_AT_ONCE)
         # The costly parts of pages, the least recently used first. See web/drawings.py.
         self.drawings: dict[Hashable, asyncio.Task[Markup]] = {}
         self.drawing_slots = asyncio.Semaphore(DRAWINGS_AT_ONCE)
@@ -111,6 +115,10 @@ class Context:
     async def require_writable(self) -> None:
         """Refuses the request unless the stores have shown, since it came, that they can save."""
         await self.prove(self._proofs_of_room.join())
+
+    def large_read(self, holder: TokenHolder) -> AbstractAsyncContextManager[None]:
+        """For a block that makes an answer whose size has no small bound."""
+        return self._large_reads.taken(holder, 1, WAIT_TO_READ_S)
 
     async def keep_watch(self) -> None:
         """The work that the routes need done in the background."""
@@ -168,7 +176,7 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
         if token.right != "join" and rights.index(token.right) < rights.index(right):
             raise ApiError("not-allowed", f"the token {token.name!r} may not {right}")
-        request.state.holder = token
+        note_the_holder(request, token)
         return token
 
     return check

@@ -1,7 +1,6 @@
 """The API routes that give the farm work: traces to minimize, fuzzing, builds and replays."""
 
 import asyncio
-import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -11,10 +10,10 @@ from fastapi import Query, Request
 from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, NamedJob, Own, Submitter
-from winnow.farm.frontend.api.intake import receive
+from winnow.farm.frontend.api.intake import spooled
 from winnow.farm.frontend.api.routing import JsonRouter, takes
 from winnow.farm.intake import shapes
-from winnow.farm.intake.shapes import ApiError, BundleState, CampaignRequest, NightRequest
+from winnow.farm.intake.shapes import BundleState, CampaignRequest, NightRequest
 from winnow.farm.model.jobs import CampaignPlan, Job, Receipt
 from winnow.farm.model.teams import Commission
 from winnow.trace.errors import BadInputError
@@ -110,9 +109,9 @@ async def start_replays(
 ) -> Job:
     """Start a job that replays a saved trace on workers. Its outcome changes no bug's state."""
     for trace in wanted.traces:
-        await own.require_file(trace)
+        await own.files.require_runnable_trace(trace)
     if wanted.build:
-        await own.require_file(wanted.build.blob)
+        await own.files.require_runnable_build(wanted.build.blob)
     return await farm.frontend.start_replays(wanted, key, token.name, commission)
 
 
@@ -128,18 +127,9 @@ async def save_bundle(
 ) -> BundleState:
     """Save the archive of a large build. Do that before sending a trace or target that names it."""
     await farm.require_writable()
-    if farm.bundle_uploads.locked():
-        raise ApiError("busy", "other bundles are arriving; try again")
-    async with farm.bundle_uploads:
-        try:
-            # It may be far larger than the coordinator's memory, so it goes through a file.
-            with tempfile.NamedTemporaryFile(prefix="winnow-bundle-") as spool:
-                async for piece in receive(request, MAX_BUNDLE_BYTES):
-                    await asyncio.to_thread(spool.write, piece)
-                spool.flush()
-                if await asyncio.to_thread(blob_id, Path(spool.name)) != bundle:
-                    raise BadInputError(f"what arrived is not the bundle {bundle}")
-                await farm.frontend.save_bundle(bundle, Path(spool.name), token.name, token.team)
-        except OSError as error:
-            raise ApiError("refused", f"the coordinator has no room for it: {error}") from error
+    # It may be far larger than the coordinator's memory, so it goes through a file.
+    async with farm.bundle_uploads.taken(token, 1, 0), spooled(request, MAX_BUNDLE_BYTES) as file:
+        if await asyncio.to_thread(blob_id, Path(file.name)) != bundle:
+            raise BadInputError(f"what arrived is not the bundle {bundle}")
+        await farm.frontend.save_bundle(bundle, Path(file.name), token.name, token.team)
     return BundleState(is_saved=True)

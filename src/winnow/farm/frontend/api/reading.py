@@ -72,15 +72,17 @@ async def cancel(farm: Farm, token: Submitter, found: NamedJob) -> Job:
 
 
 @router.get("/jobs/{job}/history")
-async def history(farm: Farm, found: NamedJob) -> JobHistory:
+async def history(farm: Farm, own: Own, found: NamedJob) -> JobHistory:
     """A job's history: each replay, each conclusion on a shortened trace, and each result."""
-    return await farm.frontend.history(found)
+    async with farm.large_read(own.holder):
+        return await farm.frontend.history(found)
 
 
 @router.get("/jobs/{job}/attempts")
-async def attempts(farm: Farm, found: NamedJob) -> shapes.AttemptList:
+async def attempts(farm: Farm, own: Own, found: NamedJob) -> shapes.AttemptList:
     """The whole record of each of a job's replays that has ended."""
-    made = await farm.frontend.attempts_with_traces(found)
+    async with farm.large_read(own.holder):
+        made = await farm.frontend.attempts_with_traces(found)
     return shapes.AttemptList([each for _, each in made], [trace for trace, _ in made])
 
 
@@ -93,9 +95,10 @@ async def result(farm: Farm, own: Own, found: NamedJob) -> StreamingResponse:
 
 
 @router.get("/jobs/{job}/evidence")
-async def evidence(farm: Farm, found: NamedJob) -> StreamingResponse:
+async def evidence(farm: Farm, own: Own, found: NamedJob) -> StreamingResponse:
     """Download the logs, state folders, cores and packets of a failing replay, as a .tar.gz."""
-    archive = await evidence_of(farm.coordinator, found)
+    async with farm.large_read(own.holder):
+        archive = await evidence_of(farm.coordinator, found)
     headers = {
         "Content-Length": str(len(archive)),
         "Content-Disposition": f'attachment; filename="evidence-{found.job}.tar.gz"',
@@ -142,6 +145,11 @@ async def name_file(farm: Farm, own: Own, bugs: Bugs, short: Id) -> shapes.FileN
 @router.get("/traces/{trace}")
 async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
     """A trace, a result or the log of a replay, byte for byte as it was saved."""
+    async with farm.large_read(own.holder):
+        return await _begin_a_download(farm, own, trace)
+
+
+async def _begin_a_download(farm: Farm, own: Own, trace: str) -> StreamingResponse:
     if packed := re.fullmatch(PACKED_ID, trace):
         await farm.prove(own.job(packed["night"]))
         try:
@@ -153,11 +161,10 @@ async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
         return StreamingResponse([data], 200, headers, "application/octet-stream")
     if not is_blob_id(trace):
         raise NotFoundError(f"there is no trace {trace} (a trace's id has 64 hexadecimal digits)")
-    await own.require_file(trace)
+    await own.files.require_readable(trace)
     blobs = farm.storage.blobs
     try:
-        size_bytes = await blobs.size_bytes(trace)
-        pieces, added_bytes = await stream_whole(trace, blobs)
+        pieces, size_bytes = await stream_whole(trace, blobs)
     except (NoSuchBlobError, UnavailableError) as error:
         # Only the ledger can tell a trace that never was from one that is deleted or out of reach.
         mark, _ = await farm.prove(farm.frontend.registry.latest_mark(trace))
@@ -169,7 +176,7 @@ async def download(farm: Farm, own: Own, trace: Id) -> StreamingResponse:
             raise NotFoundError(f"there is no trace {trace}") from None
         text = f"trace {trace} was saved, but no store has it now"
         raise shapes.ApiError("refused", text) from None
-    headers = {"Content-Length": str(size_bytes + added_bytes), "ETag": f'"{trace}"'}
+    headers = {"Content-Length": str(size_bytes), "ETag": f'"{trace}"'}
     return StreamingResponse(pieces, 200, headers, "application/octet-stream")
 
 

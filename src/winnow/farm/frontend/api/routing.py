@@ -68,10 +68,10 @@ def _body(shape: type, path: str) -> Any:
             await farm.prove(farm.tokens.refresh())
         limit = farm.max_trace_bytes if shape is bytes else limit
         is_search = path == "traces" and _is_an_ordinary_search(request)
-        async with farm.intake.body(request, limit, is_an_ordinary_search=is_search) as data:
+        async with farm.intake.body(request, request.state.holder, limit, is_search) as data:
             yield data if shape is bytes else await vet(partial(_parse, shape=shape), data)
 
-    return Depends(read)
+    return Depends(read, scope="function")  # the room is freed before the answer is sent
 
 
 def _is_an_ordinary_search(request: Request) -> bool:

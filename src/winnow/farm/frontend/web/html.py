@@ -8,12 +8,11 @@ from fastapi import Request, Response
 from fastapi.responses import RedirectResponse
 from jinja2 import PackageLoader
 
-from winnow.farm.frontend.api.common import Context
+from winnow.farm.frontend.api.intake import SMALL_BYTES, whole_body
 from winnow.farm.intake.shapes import ApiError
 from winnow.report.page.render import duration, make_environment
 
 COOKIE = "winnow"
-MAX_FORM_BYTES = 2**16
 
 # The templates escape every value. Should some markup get past that, the browser will not run it.
 HEADERS = {
@@ -47,10 +46,9 @@ def see(path: str) -> Response:
     return RedirectResponse(path, 303, HEADERS)
 
 
-async def form_of(request: Request, farm: Context) -> dict[str, list[str]]:
+async def form_of(request: Request) -> dict[str, list[str]]:
     """The fields of a posted form. Those that were left empty are missing."""
-    async with farm.form_intake.body(request, MAX_FORM_BYTES) as data:
-        return parse_qs(data.decode(errors="replace"))
+    return parse_qs((await whole_body(request, SMALL_BYTES)).decode(errors="replace"))
 
 
 def problem_page(request: Request, problem: ApiError, status: int) -> Response:

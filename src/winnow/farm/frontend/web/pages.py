@@ -149,7 +149,7 @@ async def bug_page(farm: Farm, visitor: Guest, triage: Bugs, bug: Id, skip: Skip
 
 @router.post("/bugs/{bug}")
 async def change_bug(request: Request, farm: Farm, visitor: Guest, own: Own, bug: Id) -> Response:
-    form = await form_of(request, farm)
+    form = await form_of(request)
     visitor.check(form)
     await farm.prove(farm.coordinator.triage.refresh())
     triage, key = own.triage_with(bug), form.get("key", [uuid.uuid4().hex])[0]
@@ -229,8 +229,8 @@ async def job_page(farm: Farm, visitor: Guest, triage: Bugs, found: NamedJob) ->
 
 
 @router.get("/jobs/{job}/evidence")
-async def download_evidence(farm: Farm, visitor: Guest, found: NamedJob) -> Response:
-    return await evidence(farm, found)
+async def download_evidence(farm: Farm, visitor: Guest, own: Own, found: NamedJob) -> Response:
+    return await evidence(farm, own, found)
 
 
 @router.get("/jobs/{job}/story")

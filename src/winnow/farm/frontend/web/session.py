@@ -10,6 +10,7 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, Request, Response
 
 from winnow.farm.frontend.api.common import Farm
+from winnow.farm.frontend.api.connections import note_the_holder
 from winnow.farm.frontend.api.intake import check_again_after_the_body
 from winnow.farm.frontend.web import cookies
 from winnow.farm.frontend.web.html import COOKIE, HEADERS, form_of, page, see
@@ -57,7 +58,7 @@ async def _visitor(request: Request, farm: Farm) -> Visitor:
         holder = await farm.identify(look_up, request, to_change)
     if holder is None:
         raise ApiError("no-token", "sign in first")
-    request.state.holder = holder
+    note_the_holder(request, holder)
     return Visitor(holder.name, holder.right != "read", derived(secret or cookie, "form"))
 
 
@@ -71,7 +72,7 @@ async def login_form(then: str = "/", unsaved: bool = False) -> Response:
 
 @router.post("/login")
 async def login(request: Request, farm: Farm) -> Response:
-    form = await form_of(request, farm)
+    form = await form_of(request)
     then = form.get("then", ["/"])[0]
     secret = form.get("token", [""])[0].strip()
     holder = await farm.identify_token(secret, request, to_change=False)

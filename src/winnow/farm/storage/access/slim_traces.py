@@ -2,11 +2,18 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 
-from winnow.farm.storage.access.interface import Blobs
+from winnow.farm.storage.access.interface import Blobs, NoSuchBlobError
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
-from winnow.trace.slim import MAGIC, cut_files_out, files_named_by, put_files_back
+from winnow.trace.slim import (
+    HEAD_BYTES,
+    cut_files_out,
+    files_named_by,
+    place_of_the_part,
+    put_files_back,
+)
 
 
 async def whole_trace(
@@ -19,22 +26,49 @@ async def whole_trace(
     return put_files_back(data, await (get_cached or blobs.get)(part))
 
 
+async def part_named_by(blob_id: str, blobs: Blobs) -> str | None:
+    """The part that this blob lacks. None if it is no slim trace, or if no store has it."""
+    with suppress(NoSuchBlobError):
+        pieces = blobs.stream(blob_id)
+        return files_named_by(await _start_of(pieces, HEAD_BYTES))
+    return None
+
+
 async def stream_whole(blob_id: str, blobs: Blobs) -> tuple[AsyncIterator[bytes], int]:
-    """Gives a blob's pieces, and by how many bytes they exceed its stored size."""
-    pieces, start = blobs.stream(blob_id), b""
+    """Gives a blob's pieces and its size, as users get it. Only a piece or two are in memory."""
+    size_bytes, pieces = await blobs.size_bytes(blob_id), blobs.stream(blob_id)
+    start = await _start_of(pieces, HEAD_BYTES)
+    if (part := files_named_by(start)) is None:
+        return _joined(start, pieces), size_bytes
+    size_bytes += await blobs.size_bytes(part) - HEAD_BYTES
+    rest = _joined(start[HEAD_BYTES:], pieces)
+    return _inserted(blobs.stream(part), rest, place_of_the_part(start)), size_bytes
+
+
+async def _start_of(pieces: AsyncIterator[bytes], least_bytes: int) -> bytes:
+    start = b""
+    while len(start) < least_bytes and (piece := await anext(pieces, None)) is not None:
+        start += piece
+    return start
+
+
+async def _joined(start: bytes, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    yield start
     async for piece in pieces:
-        if len(start := start + piece) >= len(MAGIC):
-            break
-    if start.startswith(MAGIC) and await blobs.size_bytes(blob_id) <= MAX_FILE_BYTES:
-        start += b"".join([piece async for piece in pieces])
-    first = await whole_trace(start, blobs)
+        yield piece
 
-    async def all_pieces() -> AsyncIterator[bytes]:
-        yield first
-        async for piece in pieces:
-            yield piece
 
-    return all_pieces(), len(first) - len(start)
+async def _inserted(
+    part: AsyncIterator[bytes], pieces: AsyncIterator[bytes], place: int
+) -> AsyncIterator[bytes]:
+    piece = b""
+    while len(piece) < place and (following := await anext(pieces, None)) is not None:
+        yield piece
+        piece, place = following, place - len(piece)
+    async for each in _joined(piece[:place], part):
+        yield each
+    async for each in _joined(piece[place:], pieces):
+        yield each
 
 
 async def save_slim(trace: bytes, save: Callable[[bytes], Awaitable[str]]) -> str:

@@ -12,7 +12,6 @@ import errno
 import hmac
 import logging
 import os
-import socket
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -25,8 +24,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.config import StoreConfig, load_config
-from winnow.farm.runtime.accepting import BACKLOG, Acceptor
+from winnow.farm.model.pools import voice_of
 from winnow.farm.runtime.service import tls_context
+from winnow.farm.runtime.store_server import THE_FARM, note_the_caller, serving
 from winnow.farm.runtime.tasks import AnyCoroutine, keep_running
 from winnow.farm.storage.access.interface import (
     DamagedError,
@@ -54,7 +54,6 @@ from winnow.farm.storage.blobs.repair import Repairer
 from winnow.farm.storage.blobs.sealed import Key, WrongBytesError, checked, joined
 from winnow.farm.storage.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.storage.machines.shares import DiskQuotas, Slots
-from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import CHUNK_BYTES, Manifest
 
 if TYPE_CHECKING:
@@ -144,6 +143,7 @@ class BlobServer:
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         machine = self._machine_of(request)
+        note_the_caller(request, ("workers", voice_of(machine), machine) if machine else THE_FARM)
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
         for_workers = (self._save, self._read, self._echo, self._rehearse, self._list_members)
         if machine is not None and request.match_info.handler not in for_workers:
@@ -381,20 +381,6 @@ async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
         yield piece
 
 
-async def _listeners_at(host: str, port: int) -> list[socket.socket]:
-    """One for each address of the host."""
-    loop = asyncio.get_running_loop()
-    try:
-        bound = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
-    except OSError as error:
-        raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
-    with contextlib.closing(bound):
-        listeners = [socket.socket(fileno=os.dup(each.fileno())) for each in bound.sockets]
-    for each in listeners:
-        each.listen(BACKLOG)
-    return listeners
-
-
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     """Serves blobs until it is cancelled. `folder` is the store's own."""
     config = load_config(config_path, StoreConfig)
@@ -422,16 +408,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
             upkeep = [partial(bucket.keep_trying_to_write, name)]
         server.members = gatekeeper.members = members
-        runner = web.AppRunner(
-            server.application(),
-            access_log=None,
-            shutdown_timeout=1.0,
-            read_bufsize=READ_BUFFER_BYTES,
+        tls, options = tls_context(config.identity), {"read_bufsize": READ_BUFFER_BYTES}
+        await stack.enter_async_context(
+            serving(server.application(), host, port, tls, shutdown_timeout=1.0, **options)
         )
-        await runner.setup()
-        stack.push_async_callback(runner.cleanup)
-        assert runner.server is not None
-        tls = tls_context(config.identity)
-        upkeep += [Acceptor(it, runner.server, tls).run for it in await _listeners_at(host, port)]
         logger.info("%s serves blobs at %s:%d", name, host, port)
         await keep_running(gatekeeper.run(), quotas.keep_saving(), *(duty() for duty in upkeep))

@@ -10,7 +10,8 @@ import hmac
 import logging
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,6 +19,7 @@ import msgspec
 from aiohttp import web
 
 from winnow.farm.config import Access, StoreAddress, StoreConfig, load_config
+from winnow.farm.runtime import store_server
 from winnow.farm.runtime.ports import require_free
 from winnow.farm.runtime.service import tls_context, until_signalled
 from winnow.farm.runtime.tasks import keep_running
@@ -72,16 +74,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     require_free(host, address)
     os.umask(0o077)
 
-    @contextlib.asynccontextmanager
-    async def serving(application: web.Application) -> AsyncIterator[None]:
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        try:
-            tls = tls_context(config.identity)
-            await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
-            yield
-        finally:
-            await runner.cleanup()
+    def serving(application: web.Application) -> AbstractAsyncContextManager[None]:
+        port, tls = address.ledger_port, tls_context(config.identity)
+        return store_server.serving(application, host, port, tls, shutdown_timeout=0.1)
 
     members = await members_to_start_with(
         config, name, folder, lambda: serving(_application_with_no_record(config, address, folder))
@@ -164,6 +159,7 @@ def _require_the_secret(request: web.Request, access: Access, own: StoreAddress)
     given = request.headers.get("Authorization", "").encode(errors="replace")
     if not hmac.compare_digest(given, f"Bearer {access.ledger_secret}".encode()):
         raise web.HTTPUnauthorized(text=f"{own.name} does not know that secret")
+    store_server.note_the_caller(request, store_server.THE_FARM)
 
 
 def ledger_application(
