@@ -13,7 +13,8 @@ from winnow.minimize.entries import (
     Started,
 )
 from winnow.minimize.ledger import LedgerError, SearchLedger
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import ANOTHER_BUG, Attempt, Subsequence
+from winnow.trace.violation import Violation, Witness
 
 SMALL = Subsequence((1, 2), orderings=())
 LARGE = Subsequence((1, 2, 3), orderings=())
@@ -155,3 +156,25 @@ def test_a_batch_is_in_real_time_and_so_is_all_after_one_that_skipping_misled() 
         ledger.record(Sealed(identity, "flaky", 4))
     assert ledger.needs_real_time(in_batch=False)
     assert not ledger.may_start(SMALL, in_batch=False)
+
+
+def findings_among(*ends: tuple[Violation, str]) -> list[Violation]:
+    ledger = SearchLedger()
+    for number, (violation, reason) in enumerate(ends):
+        ledger.record(Started(number, SMALL))
+        ledger.record(Ended(number, Attempt("missed", SMALL.identity(), "", reason, violation)))
+    return [each.violation for each in ledger.findings.values()]
+
+
+@pytest.mark.parametrize(
+    ("invariant", "kind"), [("crash", "status 1"), ("never", "forbidden-line")]
+)
+def test_each_crash_or_forbidden_line_is_a_finding_once(invariant: str, kind: str) -> None:
+    one, other = (Violation(invariant, (Witness(kind, it, it),)) for it in ("KeyError", "OSError"))
+    assert findings_among((one, ""), (other, ""), (one, "")) == [one, other]
+
+
+def test_a_look_alike_is_kept_beside_another_violation_of_its_kind_at_any_place() -> None:
+    here, there = (Violation("loop", (Witness("loop", it, it),)) for it in ("link 2-3", "link 3-4"))
+    ends = (here, ""), (there, ""), (RECORDED, ANOTHER_BUG), (RECORDED, ANOTHER_BUG)
+    assert findings_among(*ends) == [here, RECORDED]

@@ -14,6 +14,7 @@ A batch runs in real time. The kind of clock is no part of a subsequence's ident
 
 from dataclasses import dataclass, field
 
+from winnow.diagnosis.pattern import pattern_of
 from winnow.minimize.entries import (
     ALONE,
     BATCH_SIZE,
@@ -30,7 +31,12 @@ from winnow.minimize.entries import (
     Verdict,
 )
 from winnow.replay.attempt import ANOTHER_BUG, Attempt, Subsequence
+from winnow.trace.sameness import same_violation
+from winnow.trace.targets.target import AT_ONCE
 from winnow.trace.violation import Violation
+
+# A crash whose last words are random looks new every time.
+_MOST_FINDINGS_OF_A_KIND = 20
 
 
 class LedgerError(Exception):
@@ -92,13 +98,30 @@ class Finding:
     attempt_number: int
     violation: Violation
     is_a_look_alike: bool = False  # it is another bug with the recorded violation
+    pattern: str = ""  # of a look-alike's diagnosis, since its violation does not tell it apart
+
+    @classmethod
+    def of(cls, number: int, attempt: Attempt) -> "Finding":
+        assert attempt.violation
+        is_alike = attempt.reason.startswith(ANOTHER_BUG)
+        pattern = pattern_of(attempt.finding) if is_alike and attempt.finding else ""
+        return cls(number, attempt.violation, is_alike, pattern)
+
+    def repeats(self, earlier: "Finding") -> bool:
+        """Whether it adds nothing to an earlier one of its kind. A crash or a log line names its
+        bug. The place of a lost frame does not, since each cut of the trace moves it.
+        """
+        if (self.is_a_look_alike, self.pattern) != (earlier.is_a_look_alike, earlier.pattern):
+            return False
+        is_named = self.violation.invariant in AT_ONCE
+        return not is_named or same_violation(earlier.violation, self.violation)
 
 
 class SearchLedger:
     def __init__(self) -> None:
         self.standings: dict[Subsequence, Standing] = {}
         self.running: dict[int, Standing] = {}
-        self.findings: dict[tuple[str, str], Finding] = {}  # the first of each invariant and kind
+        self.findings: dict[int, Finding] = {}  # the first of each bug, by its attempt's number
         self.best: Certificate | None = None
         self.finished: Finished | None = None
         self.replays = 0  # attempts that were started, whatever became of them
@@ -136,10 +159,11 @@ class SearchLedger:
         """Overlapped bursts may ask more of a controller at once than the user meant to."""
         if attempt.outcome != "missed" or attempt.violation is None or was_overlapped:
             return False
-        is_fair = not attempt.violation.witnesses[
-            0
-        ].is_unheard  # or else leaving inputs out caused it
-        return is_fair and _kind_of(attempt.violation) not in self.findings
+        if attempt.violation.witnesses[0].is_unheard:
+            return False  # leaving inputs out has caused it
+        found, kind = Finding.of(self.next_number, attempt), _kind_of(attempt.violation)
+        kin = [each for each in self.findings.values() if _kind_of(each.violation) == kind]
+        return len(kin) < _MOST_FINDINGS_OF_A_KIND and not any(map(found.repeats, kin))
 
     def record(self, entry: Entry) -> None:
         match entry:
@@ -198,9 +222,8 @@ class SearchLedger:
             place.append(NumberedAttempt(number, attempt))
         if started.kind == ALONE and not attempt.is_spoilt:
             standing.alone.append(attempt)
-        if attempt.violation and self.is_new_finding(attempt, started.subsequence.overlaps):
-            finding = Finding(number, attempt.violation, attempt.reason.startswith(ANOTHER_BUG))
-            self.findings[_kind_of(attempt.violation)] = finding
+        if self.is_new_finding(attempt, started.subsequence.overlaps):
+            self.findings[number] = Finding.of(number, attempt)
 
     def _seal(self, sealed: Sealed) -> None:
         standing = self._by_identity.get(sealed.subsequence)
