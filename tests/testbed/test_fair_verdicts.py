@@ -26,8 +26,10 @@ from tests.testbed.faults.routers import (
 from tests.testbed.processes.test_line_buffers import compiled
 from winnow.fuzz.campaign import fuzz
 from winnow.replay.driver import Replayer
+from winnow.testbed.clock import skipping
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.options import Options
+from winnow.testbed.processes import output
 from winnow.testbed.processes.member import Member
 from winnow.testbed.recorder import record
 from winnow.testbed.system import reaper
@@ -158,6 +160,19 @@ def test_too_few_descriptors_lose_the_run_and_say_so(tmp_path: Path) -> None:
     command = ["prlimit", "--nofile=100", *map(str, fuzz), "--topology", "ring:200"]
     done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
     assert (done.returncode, "ulimit -Hn" in done.stderr) == (2, True), done.stderr
+
+
+def test_a_kill_loses_no_forbidden_line_of_a_program_that_could_not_load_the_library(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (unfit := tmp_path / output.LINE_BUFFERS.name).write_text("for another processor")
+    for module in (output, skipping):
+        monkeypatch.setattr(module, "LINE_BUFFERS", unfit)
+    source = '#include <stdio.h>\n#include <unistd.h>\nint main() { puts("FATAL"); pause(); }'
+    agent = ProcessSpec("agent", (str(compiled(tmp_path, source=source)),))
+    target = replace(router(), processes=(agent,), check=replace(router().check, never=("FATAL",)))
+    crash = {"do": "controller-crash", "replica": 0, "process": "agent", "wait": 1}
+    assert verdict_of(run(tmp_path, target, crash)) == "never"
 
 
 def test_a_cpp_program_cannot_give_its_output_a_buffer_of_its_own(tmp_path: Path) -> None:
@@ -335,6 +350,27 @@ def test_a_late_exit_that_another_input_may_have_caused_neither_passes_nor_is_bl
         run(tmp_path, target, *lines, {"do": "settle", "wait": 25})
     aborts = patched(target, "os._exit, 1", "os.abort")
     assert verdict_of(run(tmp_path, aborts, *lines[:4], {"do": "settle", "wait": 25})) == "crash"
+
+
+@pytest.mark.parametrize(
+    ("death", "when", "verdict"),
+    [
+        ("os.kill(os.getpid(), signal.SIGSEGV)", "while full", "crash"),
+        ("os.abort()", "while full", "clean"),
+        ("os.abort()", "later", "crash"),
+        ("print('panic: No space left on device'), os.abort()", "later", "clean"),
+    ],
+)
+def test_a_failed_write_excuses_only_a_death_that_may_be_over_it(
+    tmp_path: Path, death: str, when: str, verdict: str
+) -> None:
+    is_due = "'has-failed' in HABITS and not dead_ports" if when == "later" else "False"
+    after_a_failure = "HABITS.append('has-failed')" if when == "later" else death
+    target = patched(router("exits-on-a-full-disk"), "os._exit(1)", after_a_failure)
+    target = patched(target, "changed_s.append(", f"{is_due} and ({death}); changed_s.append(")
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    lines = full, LINK_DOWN, SETTLE, free, SETTLE, LINK_DOWN | {"do": "link-up"}
+    assert verdict_of(run(tmp_path, target, *lines)) == verdict
 
 
 def test_a_process_may_drain_for_a_while_before_it_exits_over_a_full_disk(tmp_path: Path) -> None:

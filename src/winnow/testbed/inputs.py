@@ -33,7 +33,7 @@ def act(testbed: Testbed, line: Line) -> bool:
             f"{line.do} needs Winnow's timekeeper, but {why}", Reason.INPUT_FAILED
         )
     testbed.share_folders()
-    testbed.full_disks.last_input_s = testbed.now_s
+    testbed.full_disks.note_input(testbed.now_s)
     changed = testbed.referee.outages.across_input(line, lambda: _act(testbed, line))
     if changed:
         testbed.referee.note_input(line)

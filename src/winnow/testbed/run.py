@@ -305,6 +305,7 @@ class Run:
         if all(each.is_ready for each in testbed.supervisor.members if each.is_wanted):
             testbed.clock.note_started()
         testbed.supervisor.note_settled()
+        testbed.full_disks.note_settled(testbed.now_s)
         why_unfaithful = testbed.wiring.why_unfaithful() or testbed.why_unfaithful()
         if slip := obstacle(Reason.INPUT_FAILED, why_unfaithful):
             settled = Settled(None, unjudged=slip)

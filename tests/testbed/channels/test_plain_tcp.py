@@ -850,3 +850,30 @@ def test_only_the_callee_judges_whether_a_callers_certificate_is_valid(
                 time.sleep(1e6)
     """
     assert seen_over_tls(tmp_path, code) == ["b'hi\\n'"]
+
+
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_a_callee_that_shows_another_certificate_than_the_named_one_does_not_pass(
+    tmp_path: Path, is_its_own: bool
+) -> None:
+    own = trustme.CA().issue_cert("localhost").private_key_and_cert_chain_pem.bytes()
+    code = f"""
+        import ssl
+
+        def answer():
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(*(["own.pem"] if {is_its_own} else os.environ["KEYS"].split()))
+            with context.wrap_socket(listen().accept()[0], True):
+                time.sleep(1e6)
+
+        def call():
+            context = ssl.create_default_context(cafile=os.environ["CA"])
+            with context.wrap_socket(dial(), server_hostname="localhost"):
+                time.sleep(1e6)
+    """
+    target = talking(code, CA="{tls_ca}", KEYS="{tls_cert} {tls_key}")
+    process = replace(target.processes[0], ports={"talk": ChannelSpec("lines", tls=True)})
+    files = (*target.files, TargetFile("own.pem", own))
+    summary = run(tmp_path, replace(target, processes=(process,), files=files), GO, WAIT).summary
+    assert not summary.violation
+    assert ("another certificate" in summary.unjudged) == bool(summary.unjudged) == is_its_own

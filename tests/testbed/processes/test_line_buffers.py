@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from winnow.testbed.clock import skipping
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import output
 from winnow.testbed.processes.output import Output, with_line_buffers
@@ -135,6 +136,19 @@ def test_lines_are_sent_though_winnow_is_in_a_folder_with_a_space(
     (folder := tmp_path / "my tools").mkdir()
     monkeypatch.setattr(output, "LINE_BUFFERS", Path(shutil.copy(output.LINE_BUFFERS, folder)))
     assert printed_by("perl", "-e", IN_PERL) == ["0", "end"]
+
+
+@pytest.mark.parametrize("change", ["LD_LIBRARY_PATH=/opt/lib", "-i"])
+def test_they_are_sent_from_there_though_a_start_script_sets_the_loaders_path(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, change: str
+) -> None:
+    (folder := tmp_path / "my tools").mkdir()
+    library = Path(shutil.copy(output.LINE_BUFFERS, folder))
+    for module in (output, skipping):
+        monkeypatch.setattr(module, "LINE_BUFFERS", library)
+    assert printed_in_a_run("env", change, sys.executable, "-c", IN_PYTHON) == ["0", "end"]
+    titled = str(compiled(tmp_path, source=_SETTING_ITS_TITLE))
+    assert printed_in_a_run("env", change, titled, "word") == ["word"]
 
 
 def test_a_program_that_cannot_load_the_library_logs_no_error(

@@ -6,6 +6,9 @@ error to ENOSPC, and holds back the signal that would kill the process (see cloc
 To exit is a correct answer to a failed write. Such an exit is therefore no crash, and the process
 is started again once there is room, as its service manager would. It may first drain its work, for
 up to `startup`. But if further inputs have come meanwhile, those may be why it has exited.
+
+A segfault is never such an answer. Nor is a death with a stack that says nothing of a full disk,
+once the process has had room again, has come to rest and has been given a further input.
 """
 
 import re
@@ -16,10 +19,13 @@ from pathlib import Path
 
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.member import Member
+from winnow.testbed.processes.process import Process
 from winnow.trace.crashes import frame_in
 from winnow.trace.targets.target import Check
 
 _LAST_LINES = 5  # a log that ends with a stack has a frame among so many
+_FAULTS = signal.SIGSEGV, signal.SIGILL, signal.SIGFPE
+_NO_ROOM = re.compile("no space left|ENOSPC|file too large|EFBIG|disk (is )?full", re.IGNORECASE)
 
 
 class FullDisks:
@@ -29,7 +35,7 @@ class FullDisks:
         self._freed_s: dict[Member, float] = {}  # of those that have not been restarted since
         self._awaiting_room: set[Member] = set()
         self._hiding: set[Member] = set()  # those whose failed writes may leave no sign
-        self.last_input_s = 0.0
+        self._last_input_s = self._rested_s = self._rested_before_an_input_s = -inf
         self.doubt = ""
 
     def fill(self, members: list[Member]) -> bool:
@@ -49,6 +55,12 @@ class FullDisks:
         self._awaiting_room -= freed
         return bool(freed)
 
+    def note_settled(self, now_s: float) -> None:
+        self._rested_s = now_s
+
+    def note_input(self, now_s: float) -> None:
+        self._last_input_s, self._rested_before_an_input_s = now_s, self._rested_s
+
     def note_started(self, member: Member) -> None:
         self._awaiting_room.discard(member)
         if self._freed_s.pop(member, None) is not None or member in self.members:
@@ -60,15 +72,21 @@ class FullDisks:
         """Whether a process has exited over a failed write. If so, it will start again. If that
         cannot be told, `doubt` says why.
         """
+        process = member.process
+        assert process
         is_full, freed_s = member in self.members, self._freed_s.get(member, -inf)
         is_late = not is_full and now_s - freed_s >= self._check.grace_s
-        if is_late and not (now_s - freed_s < self._check.startup_s and _chose_to_exit(member)):
+        if is_late and not (now_s - freed_s < self._check.startup_s and _chose_to_exit(process)):
+            return False
+        has_moved_on = not is_full and self._rested_before_an_input_s > freed_s
+        is_plausible = _chose_to_exit(process) or any(map(_NO_ROOM.search, _fresh_lines(process)))
+        if _has_faulted(process) or (has_moved_on and not is_plausible):
             return False
         if not self._clock.take_refused_write(member.id):
             if member in self._hiding:
                 self.doubt = "its disk had been full, and its signalfd hides whether a write failed"
             return False
-        if is_late and self.last_input_s > freed_s:
+        if is_late and self._last_input_s > freed_s:
             self.doubt = "a write had failed on its full disk, and it may have drained since then"
             return False
         if is_full:
@@ -84,13 +102,20 @@ class FullDisks:
             member.process.refuse_writes(is_full)
 
 
-def _chose_to_exit(member: Member) -> bool:
+def _has_faulted(process: Process) -> bool:
+    """A shell passes its child's signal on as a status of 128 more."""
+    return any(process.exit_status in (-each, 128 + each) for each in _FAULTS)
+
+
+def _fresh_lines(process: Process) -> list[str]:
+    """What it has logged since the latest inputs, the last line first."""
+    return list(process.log)[::-1][: process.fresh_lines]
+
+
+def _chose_to_exit(process: Process) -> bool:
     """Whether it has ended with neither a signal nor a stack."""
-    process = member.process
-    if process is None or process.exit_status is None or process.exit_status < 0:
-        return False
-    fresh = list(process.log)[::-1][: min(process.fresh_lines, _LAST_LINES)]
-    return not any(map(frame_in, fresh))
+    has_a_stack = any(map(frame_in, _fresh_lines(process)[:_LAST_LINES]))
+    return process.exit_status is not None and process.exit_status >= 0 and not has_a_stack
 
 
 def _reads_the_signal(pid: int) -> bool:

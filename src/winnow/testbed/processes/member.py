@@ -21,7 +21,7 @@ from winnow.testbed.processes.output import without_colours
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.testbed.processes.servers import servers_among
-from winnow.testbed.processes.unflushed import unflushed_lines
+from winnow.testbed.processes.unflushed import lacks_the_library, unflushed_lines
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.system.addresses import COMMANDS, ProcessId
 from winnow.testbed.system.deaths import mark_as_server
@@ -273,8 +273,7 @@ class Member:
 
     def kill(self) -> None:
         if self.process:
-            is_untraced = self.is_alive and not self.around.clock.tracing
-            unflushed = self._unflushed_lines() if is_untraced else []
+            unflushed = self._unflushed_lines(self.around.clock.tracing) if self.is_alive else []
             self.process.kill()
             for line in unflushed:
                 self.around.on_output(self.id, line)
@@ -333,10 +332,11 @@ class Member:
         lines = [each for each in (printed, *(log.last_words for log in self.logs)) if each]
         return lines + self._unflushed_lines()
 
-    def _unflushed_lines(self) -> list[str]:
+    def _unflushed_lines(self, trusts_the_library: bool = False) -> list[str]:
         if not (self.around.target.check.never and self.around.options.flushes_lines):
             return []
-        return [line for pid in self.pids() for line in unflushed_lines(pid)]
+        pids = filter(lacks_the_library, self.pids()) if trusts_the_library else self.pids()
+        return [line for pid in pids for line in unflushed_lines(pid)]
 
     def close(self) -> None:
         for log in self.logs:

@@ -1,7 +1,8 @@
 """Reads what a program has printed with glibc or musl, and still keeps in its stdout's buffer.
 
 Most programs are made to send each line at once (see output.py). That fails for one that is static
-or has cleared its environment, if the run is not traced. Its buffer is then found in its memory.
+or has cleared its environment, if the run is not traced. It fails in any run for one whose loader
+cannot find the library. The buffer is then found in the program's memory.
 """
 
 import re
@@ -9,6 +10,8 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
+
+from winnow.testbed.processes.output import LINE_BUFFERS
 
 # For each C library: how its FILE begins, and where that has the two ends of its text and its
 # descriptor. glibc's has a fixed mark, and musl's stdout the flags "permanent" and "write only".
@@ -33,6 +36,14 @@ def unflushed_lines(pid: int) -> list[str]:
                 if text := _buffer_among(_read(memory, start, end), memory):
                     return text.decode(errors="replace").splitlines()
     return []
+
+
+def lacks_the_library(pid: int) -> bool:
+    """Whether a process has a loader, and that has not preloaded Winnow's library."""
+    with suppress(OSError):
+        maps = Path(f"/proc/{pid}/maps").read_bytes()
+        return bool(_LIBRARY.search(maps)) and LINE_BUFFERS.name.encode() not in maps
+    return False
 
 
 def _buffer_among(data: bytes, memory: BinaryIO) -> bytes:

@@ -15,6 +15,7 @@ import ssl
 from base64 import b64decode, encodebytes
 from collections.abc import Callable
 from functools import cache
+from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Any
 
@@ -33,6 +34,7 @@ _ALL_CIPHERS = "ALL:!aNULL:!PSK:!SRP:@SECLEVEL=0"  # which are too weak is for t
 _X25519, _CURVES = 29, {23: "prime256v1", 24: "secp384r1", 25: "secp521r1"}
 _LAST_FLIGHT_BYTES = 80  # at most, from a client of TLS 1.3 that was asked for no certificate
 _NOT_OFFERED = "the callee chose a cipher or a group that only Winnow had offered"
+_ANOTHER_CERTIFICATE = "the callee shows another certificate than the one that `tls` names"
 # With these errors it is Winnow that refuses, where the real peer might not have.
 _OWN_REFUSALS = ("NO_SHARED_", "NO_SUITABLE_", "NO_CIPHERS_", "NO_PROTOCOLS_", "UNSUPPORTED_PROTO")
 
@@ -53,6 +55,7 @@ class Interception:
     ) -> None:
         self._caller, self._callee, self._on_error = caller, callee, on_error
         self.on_unlike, self.requests = on_unlike, CertificateRequests()
+        self._callees_certificates: set[bytes] = set()
         self.as_caller, self.as_callee = cache(self._callers_context), cache(self._callees_context)
 
     def _callers_context(
@@ -77,6 +80,7 @@ class Interception:
         self, version: int, protocol: str, signatures: tuple[int, ...]
     ) -> ssl.SSLContext:
         context = self._callee.context()
+        self._read_the_callees_certificate()
         if signatures and not ask_only_for(context, signatures):
             self.on_unlike("Winnow cannot ask for just the callee's signature algorithms")
         _limit(context, (version,), (protocol,) if protocol else ())
@@ -85,12 +89,22 @@ class Interception:
         context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN | _AT_ANY_TIME
         # Winnow asks only whether it is that certificate. Whether it is valid is up to the callee.
         with self._caller.files() as (cert, _), NamedTemporaryFile() as trusted:
-            first = _CERTIFICATE.search(cert.read_bytes())
-            marked = encodebytes(b64decode(first[1] if first else b"") + _TRUSTED_AS_A_CLIENT)
+            marked = encodebytes(_first_certificate_in(cert) + _TRUSTED_AS_A_CLIENT)
             trusted.write(_TRUSTED_CERTIFICATE % marked)
             trusted.flush()
             context.load_verify_locations(trusted.name)
         return context
+
+    def check_the_callee(self, shown: bytes | None) -> None:
+        """The caller has judged the certificate that `tls` names, which the callee may not use."""
+        if shown not in self._callees_certificates:
+            self._read_the_callees_certificate()  # it may have been renewed
+        if shown not in self._callees_certificates:
+            self.on_unlike(_ANOTHER_CERTIFICATE)
+
+    def _read_the_callees_certificate(self) -> None:
+        with self._callee.files() as (cert, _):
+            self._callees_certificates.add(_first_certificate_in(cert))
 
     def opener(self) -> Callable[..., Wire]:
         """For one connection. Call it for the caller's socket, and then for the callee's."""
@@ -108,6 +122,11 @@ class Interception:
         self._on_error(error)
         if str(error.reason).startswith(_OWN_REFUSALS):
             self.on_unlike("Winnow's own TLS lacks what the two ends need")
+
+
+def _first_certificate_in(path: Path) -> bytes:
+    first = _CERTIFICATE.search(path.read_bytes())
+    return b64decode(first[1] if first else b"")
 
 
 def _curves_in_place_of_the_usual(offers: tls_hellos.ClientHello) -> list[str]:
@@ -133,6 +152,10 @@ class _Handshakes:
 
     def begin(self) -> None:
         self._to_caller.on_held = self._pass_on_the_offers
+        self._to_callee.on_handshake = self._check_the_callee
+
+    def _check_the_callee(self) -> None:
+        self._interception.check_the_callee(self._to_callee.tls.getpeercert(binary_form=True))
 
     def _pass_on_the_offers(self, held: bytes) -> None:
         if record := first_record(held):

@@ -146,11 +146,14 @@ void set_speed(int pace, int percent)
     move_timers(pace, factor);
 }
 
-/* A wait for a time of day that has already begun keeps its length. */
+/* As under POSIX, a wait or a timer for a time of day still ends when the clock shows that time. */
 void shift_time_of_day(int pace, int64_t ahead_ns)
 {
+    int64_t sooner_ns = shared_length_ns(0, ahead_ns - shared->paces[pace].day_shift_ns);
     shared->paces[pace].day_shift_ns = ahead_ns;
     has_changed_a_pace = true;
+    shift_waits(pace, sooner_ns);
+    shift_timers(pace, sooner_ns);
 }
 
 struct timespec as_timespec(int64_t ns)

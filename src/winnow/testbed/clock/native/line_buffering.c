@@ -12,7 +12,6 @@
 #include <stdlib.h>
 #include <string.h>
 
-#define PRELOAD "LD_PRELOAD="
 #define STREAM_BYTES 152 /* as much of a FILE as is looked at */
 #define MOST_STACK_WORDS 8192
 
@@ -110,21 +109,18 @@ static long copy_texts_below(struct thread *thread, struct stack *stack, long *l
     return is_copied ? copy : 0;
 }
 
-/* Writes the stack anew a little lower, with the variable's text above it. */
-static void restore_preload(struct thread *thread, struct stack *stack)
+/* Adds an item to the list in a variable, unless that has it. `name` ends with its "=". The stack is
+ * written anew a little lower, with the variable's text above it. */
+static void restore(struct thread *thread, struct stack *stack, const char *name, const char *item)
 {
     char own[PATH_MAX], text[2 * PATH_MAX];
     long *first = &stack->words[stack->variables_at], *variable = first;
     for (; *variable; variable++)
-        if (read_text(thread, *variable, own, sizeof own) && !strncmp(own, PRELOAD, strlen(PRELOAD)))
+        if (read_text(thread, *variable, own, sizeof own) && !strncmp(own, name, strlen(name)))
             break;
-    if (*variable && strstr(own, basename(line_buffers_path)))
+    if (*variable && strstr(own, item))
         return;
-    snprintf(text, sizeof text, "/proc/%d/root%s", thread->id, line_buffers_path);
-    if (access(text, R_OK) || strpbrk(line_buffers_path, " :"))
-        return; /* the loader could not find it */
-    snprintf(text, sizeof text, "%s%s%s", *variable ? own : PRELOAD, *variable ? ":" : "",
-             line_buffers_path);
+    snprintf(text, sizeof text, "%s%s%s", *variable ? own : name, *variable ? ":" : "", item);
     if (!*variable) {
         memmove(first + 1, first, (stack->count++ - stack->variables_at) * sizeof *first);
         variable = first;
@@ -137,6 +133,22 @@ static void restore_preload(struct thread *thread, struct stack *stack)
         thread->at_call.rsp = top;
         has_helped = true;
     }
+}
+
+/* LD_PRELOAD would take a space for the end of the path. It then has only the library's name, and
+ * the loader's search path has the folder, as in processes/output.py. */
+static void restore_preload(struct thread *thread, struct stack *stack)
+{
+    char path[2 * PATH_MAX];
+    const char *name = basename(line_buffers_path);
+    snprintf(path, sizeof path, "/proc/%d/root%s", thread->id, line_buffers_path);
+    if (access(path, R_OK) || strchr(line_buffers_path, ':'))
+        return; /* the loader could not find it */
+    bool has_a_space = strchr(line_buffers_path, ' ');
+    restore(thread, stack, "LD_PRELOAD=", has_a_space ? name : line_buffers_path);
+    snprintf(path, sizeof path, "%.*s", (int)(name - line_buffers_path - 1), line_buffers_path);
+    if (has_a_space && read_stack(thread, stack))
+        restore(thread, stack, "LD_LIBRARY_PATH=", path);
 }
 
 /* The thread has just made an exec. It will begin with the registers in `at_call`. */

@@ -130,6 +130,7 @@ struct thread {
     registers at_call; /* as the program set them */
     int64_t deadline_ns;
     int deadline_pace; /* the thread's own, or 0 if it waits for a time of day */
+    bool awaits_a_time_of_day;
     enum { NOT_WAITING, WAITING, TIMING_OUT, INTERRUPTED } wait;
     bool may_be_napping; /* in a sleep so short that it is left to the kernel. See waits.c */
     int naps_in_a_row;
@@ -256,12 +257,14 @@ void finish_wait(struct thread *thread);
 void hide_ignored_signal(struct thread *thread, int signal);
 int64_t end_due_waits(int64_t now);
 void move_waits(int pace, double factor);
+void shift_waits(int pace, int64_t sooner_ns);
 
 /* timers.c */
 bool answer_timer_call(struct thread *thread, registers *call, long *result);
 int64_t ring_due_timers(int64_t now, int64_t just_skipped_ns);
 void tell_of_overruns(struct thread *thread, int signal);
 void move_timers(int pace, double factor);
+void shift_timers(int pace, int64_t sooner_ns);
 void forget_timers(pid_t process, bool keeps_alarm);
 
 /* file_times.c */

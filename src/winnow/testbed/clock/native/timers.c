@@ -32,6 +32,7 @@ struct timer {
     pid_t thread;
     void *value;
     int pace; /* that of its process, or 0 if it was set to a time of day */
+    int day_pace; /* in that case, the pace whose jumps it follows; or 0 */
     bool may_be_pending; /* its signal was sent, and has not been seen to be taken */
     int64_t overruns;    /* the periods that have ended since then */
 };
@@ -121,6 +122,7 @@ static bool set(struct thread *thread, struct timer *timer, bool is_absolute, lo
     timer->may_be_pending = false;
     timer->overruns = 0;
     timer->pace = is_absolute && !follows_pace(timer->clock) ? 0 : thread->pace;
+    timer->day_pace = is_absolute && is_time_of_day(timer->clock) ? thread->pace : 0;
     timer->interval_ns = is_understood ? shared_length_ns(timer->pace, interval_ns) : 0;
     if (is_understood && first_ns && is_absolute)
         timer->deadline_ns = deadline_at(thread->pace, timer->clock, first_ns);
@@ -327,6 +329,18 @@ void move_timers(int pace, double factor)
         timer->interval_ns = scaled(timer->interval_ns, factor);
         if (timer->kind == DESCRIPTOR)
             catch_up(timer, NEVER / 2); /* what the kernel has left of it now says nothing */
+    }
+}
+
+/* The time of day of this pace's process has jumped, so its timers for one ring so much sooner. */
+void shift_timers(int pace, int64_t sooner_ns)
+{
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
+        if (timer->day_pace != pace || timer->deadline_ns == NEVER)
+            continue;
+        timer->deadline_ns -= sooner_ns;
+        if (timer->kind == DESCRIPTOR)
+            catch_up(timer, NEVER / 2);
     }
 }
 

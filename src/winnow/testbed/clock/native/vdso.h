@@ -31,11 +31,15 @@ static inline int64_t own_time_ns(const volatile struct pace *pace, int64_t shar
     return shared_ns + pace->ahead_ns + (shared_ns - pace->since_ns) * pace->gain_percent / 100;
 }
 
+static inline int is_time_of_day(clockid_t clock)
+{
+    return clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ||
+           clock == CLOCK_REALTIME_ALARM || clock == CLOCK_TAI;
+}
+
 static inline int64_t day_shift_ns(const volatile struct pace *pace, clockid_t clock)
 {
-    int is_time_of_day = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ||
-                         clock == CLOCK_REALTIME_ALARM || clock == CLOCK_TAI;
-    return pace && is_time_of_day ? pace->day_shift_ns : 0;
+    return pace && is_time_of_day(clock) ? pace->day_shift_ns : 0;
 }
 
 static inline int follows_pace(clockid_t clock)

@@ -118,8 +118,10 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
         return NEVER;
     if (!is_a_time && begins_a_nap(thread, kind->number, timeout_ns))
         return NEVER;
-    if (*why_not_skipping && !has_changed_a_pace && !(is_a_time && *lead_ns))
-        return NEVER; /* the kernel's count is now the same as ours */
+    thread->awaits_a_time_of_day = is_a_time && is_time_of_day(clock);
+    bool may_differ = has_changed_a_pace || thread->awaits_a_time_of_day || (is_a_time && *lead_ns);
+    if (*why_not_skipping && !may_differ)
+        return NEVER; /* the kernel's count is the same as ours, whatever jump is yet to come */
     int pace = thread->deadline_pace = is_a_time && !follows_pace(clock) ? 0 : thread->pace;
     return is_a_time ? deadline_at(thread->pace, clock, timeout_ns) : deadline_in(pace, timeout_ns);
 }
@@ -270,6 +272,15 @@ void move_waits(int pace, double factor)
     for (struct thread *thread = threads; thread < threads + thread_count; thread++)
         if (thread->wait != NOT_WAITING && thread->deadline_pace == pace)
             thread->deadline_ns = now + scaled(thread->deadline_ns - now, factor);
+}
+
+/* The time of day of this pace's process has jumped, so its waits for one end so much sooner. */
+void shift_waits(int pace, int64_t sooner_ns)
+{
+    earliest_ns = 0;
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        if (thread->wait != NOT_WAITING && thread->pace == pace && thread->awaits_a_time_of_day)
+            thread->deadline_ns -= sooner_ns;
 }
 
 /* Returns the earliest deadline that is still to come. */
