@@ -273,7 +273,8 @@ class Member:
 
     def kill(self) -> None:
         if self.process:
-            unflushed = self._unflushed_lines(self.around.clock.tracing) if self.is_alive else []
+            is_traced = bool(self.around.clock.tracing)
+            unflushed = self._unflushed_lines(is_traced) if self.is_alive else []
             self.process.kill()
             for line in unflushed:
                 self.around.on_output(self.id, line)
