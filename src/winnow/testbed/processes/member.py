@@ -273,8 +273,8 @@ class Member:
 
     def kill(self) -> None:
         if self.process:
-            is_traced = bool(self.around.clock.tracing)
-            unflushed = self._unflushed_lines(is_traced) if self.is_alive else []
+            clock = self.around.clock  # which may have been closed, once this process has ended
+            unflushed = self._unflushed_lines(bool(clock.tracing)) if self.is_alive else []
             self.process.kill()
             for line in unflushed:
                 self.around.on_output(self.id, line)
