@@ -22,10 +22,12 @@ from winnow.cli.connection import patiently
 from winnow.farm.client import Client
 from winnow.farm.config import BucketConfig
 from winnow.farm.model.pools import JoinRequest
-from winnow.farm.operate.configure import new_farm
-from winnow.farm.operate.growth import what_one_loss_costs
+from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.local import LocalFarm, Node, SharedAddress
+from winnow.farm.operate.zones import what_one_loss_costs
 from winnow.farm.runtime.ports import claim_block, require_to_be_reached
+from winnow.farm.storage.access.calls import Report
+from winnow.farm.storage.access.members import Members
 from winnow.trace.errors import BadInputError
 
 SERVER = "127.0.0.1"
@@ -142,10 +144,43 @@ def test_a_machine_joins_with_the_token_that_up_has_printed(machines: Machines) 
 
 def test_a_farm_says_which_of_its_data_the_loss_of_its_server_would_cost() -> None:
     farm = new_farm(["server"] * 6)
-    assert "its traces, jobs and bugs then go back" in what_one_loss_costs(farm.store.access)
+    assert "its traces, jobs and bugs then go back" in what_one_loss_costs(farm.store.access, {})
     farm.use_bucket(BucketConfig("s3://traces"))
-    assert "stay in the bucket" in what_one_loss_costs(farm.store.access)
-    assert not what_one_loss_costs(new_farm([*"abcdef"]).store.access)
+    assert "stay in the bucket" in what_one_loss_costs(farm.store.access, {})
+    assert not what_one_loss_costs(new_farm([*"abcdef"]).store.access, {})
+
+
+def _reports_of(farm: Farm, *unwhole: str) -> dict[str, Report]:
+    members = Members.of(farm.store.access)
+    return {
+        it.name: Report(it.name, "serving", "", 0, is_whole=it.name not in unwhole, members=members)
+        for it in members.stores
+    }
+
+
+def _move(farm: Farm, *numbers: int) -> None:
+    for number in numbers:
+        farm.replace_store(f"store{number}", f"host{number}")
+        farm.note_erased(f"store{number}")
+
+
+def test_stores_that_hold_only_blobs_count_towards_what_a_server_takes_with_it() -> None:
+    farm = new_farm(["server"] * 6)
+    farm.add_stores(["server"])
+    _move(farm, 2, 3, 4, 5)
+    assert "store1, store6, store7" in what_one_loss_costs(farm.store.access, _reports_of(farm))
+    _move(farm, 7)
+    assert not what_one_loss_costs(farm.store.access, _reports_of(farm))
+
+
+def test_a_move_counts_only_once_the_new_machine_has_the_copies() -> None:
+    farm = new_farm(["server"] * 6)
+    _move(farm, 2, 3, 4)
+    before = _reports_of(farm)
+    farm.replace_store("store5", "host5")
+    assert "3 of the voting stores" in what_one_loss_costs(farm.store.access, before)
+    assert "until store5" in what_one_loss_costs(farm.store.access, _reports_of(farm, "store5"))
+    assert not what_one_loss_costs(farm.store.access, _reports_of(farm))
 
 
 def test_a_name_that_leads_only_to_loopback_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:

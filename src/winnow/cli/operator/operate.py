@@ -158,12 +158,20 @@ def grow(
     farm = LocalFarm(folder)
     farm.require_no_running_twin()
     moved = run_on_the_stores(growth.move_store(farm, store, host_in(host), note))
-    risk = growth.what_one_loss_costs(farm.config().store.access)
+    risk = _risk_of(farm)
     finish(
         f"{moved.name} is now at {moved.host}, in zone {moved.zone}. Delete any snapshot of this"
         f" machine from before the move.\n{risk or 'The loss of any one machine is survived.'}",
         {"name": moved.name, "host": moved.host, "zone": moved.zone, "risk": risk or None},
     )
+
+
+def _risk_of(farm: "LocalFarm") -> str:
+    from winnow.farm.operate.readiness import hear_from_stores
+    from winnow.farm.operate.zones import what_one_loss_costs
+
+    access = farm.config().coordinator.access
+    return what_one_loss_costs(access, run_on_the_stores(hear_from_stores(access, 0)))
 
 
 def _describe(farm: "LocalFarm") -> dict[str, object]:
@@ -177,7 +185,6 @@ def _describe(farm: "LocalFarm") -> dict[str, object]:
 
 def _announce(farm: "LocalFarm") -> None:
     from winnow.farm.operate.configure import AUTHORITY_FILE, WORKER_FILE
-    from winnow.farm.operate.growth import what_one_loss_costs
     from winnow.farm.worker.sandbox import sandbox_for
 
     described = _describe(farm)
@@ -194,7 +201,7 @@ def _announce(farm: "LocalFarm") -> None:
         authority = str((farm.config_folder / AUTHORITY_FILE).absolute())
         exports += f"\nexport WINNOW_CA_FILE={shlex.quote(authority)}"
     if farm.host is not None:
-        risk = what_one_loss_costs(farm.config().store.access)
+        risk = _risk_of(farm)
         tokens = farm.config().coordinator.tokens
         join = next((token.secret for token in tokens if token.right == "join"), "TOKEN")
         described |= {"join_token": join, "risk": risk or None}

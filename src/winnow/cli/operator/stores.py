@@ -62,7 +62,6 @@ def stores(
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
-    from winnow.farm.operate.growth import what_one_loss_costs
     from winnow.farm.operate.lost_blobs import find_lost_blobs
     from winnow.farm.operate.readiness import (
         all_whole,
@@ -70,7 +69,7 @@ def stores(
         awaiting_a_restart,
         hear_from_stores,
     )
-    from winnow.farm.operate.zones import risks_by_zone
+    from winnow.farm.operate.zones import risks_by_zone, what_one_loss_costs
     from winnow.farm.storage.access.members import Members
 
     if go_on and (wait_s or give_up):
@@ -89,7 +88,8 @@ def stores(
         it.name for it in access.stores if members.has_an_old_machine(it) and not access.has_bucket
     ]
     is_asked_to_give_up, give_up = give_up, give_up and not old
-    lost = run_on_the_stores(find_lost_blobs(access, give_up)) if is_each_whole else []
+    can_search = sum(report.is_whole for report in reports.values()) == len(access.stores)
+    lost = run_on_the_stores(find_lost_blobs(access, give_up)) if can_search else []
     whole = is_each_whole and (give_up or not lost)
     risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
     advice = [*_advice(access, voter_count, folder), *_about_certificates(access)]
@@ -117,7 +117,7 @@ def stores(
             "Put them back from a backup (docs/operations.md, How the stores are)."
             " If none has them, run this with --give-up."
         )
-    if is_asked_to_give_up and not is_each_whole:
+    if is_asked_to_give_up and not can_search:
         lines.append("Nothing was given up, since not every store is whole.")
     lines += [
         f"The loss of zone {zone} might NOT be survived: {risk}."
@@ -125,7 +125,7 @@ def stores(
         if risk
     ]
     if not all(is_loopback(it.host) for it in access.stores) and (
-        risk := what_one_loss_costs(access)
+        risk := what_one_loss_costs(access, reports)
     ):
         lines.append(risk)
         result["survives_a_zone"] = False  # that machine has stores of several zones
@@ -180,8 +180,8 @@ def _advice(access: Access, voter_count: int, folder: Path | None) -> list[str]:
         )
     if access.crowded_host is not None and not access.has_bucket:
         advice.append(
-            f"{access.crowded_host} has two stores, and so two of the three copies of some traces:"
-            " move one to another machine (docs/operations.md, Replacing a machine)."
+            f"{access.crowded_host} has several stores, and so more than one copy of some traces:"
+            " give each a machine of its own (docs/operations.md, Replacing a machine)."
         )
     return advice
 

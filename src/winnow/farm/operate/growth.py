@@ -10,7 +10,6 @@ Such a farm has six stores like any other, so it needs no rules of its own. A mo
 
 import asyncio
 import contextlib
-from collections import Counter
 from collections.abc import Callable
 
 from winnow.farm.config import Access, StoreAddress
@@ -27,22 +26,6 @@ from winnow.trace.removal import remove_folder
 ASK_EVERY_S = 0.5
 
 Tell = Callable[[str], None]
-
-
-def what_one_loss_costs(access: Access) -> str:
-    """Says what a farm survives if one machine has over two of its voters, and otherwise ""."""
-    ((host, count),) = Counter(store.machine for store in access.voters).most_common(1)
-    if count <= access.voter_count - access.quorum:
-        return ""
-    share = "All" if count == access.voter_count else f"{count} of"
-    lost = "its traces, jobs and bugs"
-    if access.has_bucket:
-        lost = "its jobs and bugs (traces and results stay in the bucket)"
-    return (
-        f"{share} the voting stores are on {host}. The farm survives crashes, reboots, power cuts"
-        " and the loss of any worker. It stops while that machine is down, and it does NOT survive"
-        f" the loss of that machine or its disk: {lost} then go back to the last `winnow backup`."
-    )
 
 
 async def move_store(farm: LocalFarm, name: str, host: str, tell: Tell) -> StoreAddress:

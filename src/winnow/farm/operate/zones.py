@@ -1,10 +1,12 @@
-"""Spreads a new farm's voters over its zones, and says whether the loss of a zone is survived."""
+"""Spreads a new farm's voters over its zones, and says which losses the farm would survive."""
 
+import functools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from winnow.farm.config import Access
+from winnow.farm.config import COPIES, Access
 from winnow.farm.storage.access.calls import Report
+from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.access.monitor import lack_of_room
 
 
@@ -22,6 +24,51 @@ def risks_by_zone(access: Access, reports: Mapping[str, Report]) -> dict[str, st
     """For each zone, why the farm might not survive its loss just now, or "" if it would."""
     zones = sorted({store.zone for store in access.stores} - {""})
     return {zone: _risk_of_losing(zone, access, reports) for zone in zones}
+
+
+def what_one_loss_costs(access: Access, reports: Mapping[str, Report]) -> str:
+    """Says which data the loss of one machine could cost just now, or "" if it would cost none.
+
+    It goes by the stores' own record if any answers, since a file may list moves that have not
+    happened. Any three stores may have a blob's three copies, whatever their zones.
+    """
+    record = functools.reduce(
+        Members.merged_with, (it.members for it in reports.values()), Members()
+    )
+    members = record if record.stores else Members.of(access)
+    ((host, count),) = Counter(store.machine for store in members.voters).most_common(1)
+    if count > members.voter_count - members.quorum:
+        share = "All" if count == members.voter_count else f"{count} of"
+        lost = "its traces, jobs and bugs"
+        if access.has_bucket:
+            lost = "its jobs and bugs (traces and results stay in the bucket)"
+        return (
+            f"{share} the voting stores are on {host}. The farm survives crashes, reboots, power"
+            " cuts and the loss of any worker. It stops while that machine is down, and it does"
+            f" NOT survive the loss of that machine or its disk: {lost} then go back to the last"
+            " `winnow backup`."
+        )
+    if access.has_bucket:
+        return ""
+    ((host, count),) = Counter(store.machine for store in members.stores).most_common(1)
+    names = [store.name for store in members.stores if store.machine == host]
+    if count >= COPIES:
+        return (
+            f"{', '.join(names)} are all on {host}, so it may have every copy of a trace. The farm"
+            " does NOT survive the loss of that machine until all but two of them have been moved."
+        )
+    unfilled = [
+        store.name
+        for store in members.stores
+        if members.has_an_old_machine(store) and store.name not in names
+        if not (store.name in reports and reports[store.name].is_whole)
+    ]
+    if count > 1 and unfilled:
+        return (
+            f"The farm does NOT survive the loss of {host} until {' and '.join(unfilled)} has"
+            " fetched its blobs, and is whole."
+        )
+    return ""
 
 
 def overfull_zones(access: Access) -> list[str]:
