@@ -58,3 +58,5 @@ The costs are that junk takes room in the backup until the operator begins a new
 **A second loss that it found.** Nothing keeps two farms from having one bucket and prefix, and a farm that has lost its server leaves its traces there. With two real farms, the command of one deleted the other's acknowledged trace. A mark of ownership in the bucket would not help, since farms of earlier releases write none. So the command refuses a farm with a bucket.
 
 **Tests.** `tests/farm/operate/test_reclaim.py`, on real stores. They replace an expected failure that wanted the retention to delete junk unasked.
+
+**Later,** the rules for packs, buckets and restores were replaced by [proofs](../deleting-only-on-proof.md).

@@ -258,7 +258,8 @@ async def test_an_object_in_a_bucket_is_lost_from_a_failed_check_until_it_is_sav
         async with running_stores(farm.folder) as rig, rig.client("reader") as storage:
             trace = (await submit(rig, a_trace(0), "key")).trace
             damaged = first_line(manifest_of(a_trace(0))) + a_trace(0)[::-1]
-            await BlobBucket(server.bucket)._store.put_async(f"{trace}.0", damaged)
+            bucket = BlobBucket(server.bucket, farm_id := config.store.access.farm_id)
+            await bucket._store.put_async(f"{trace}.0.farm-{farm_id}", damaged)
             with pytest.raises(DamagedError):
                 await storage.blobs.get(trace)
             assert await find_lost_blobs(config.store.access) == [trace]

@@ -1,12 +1,13 @@
 """`winnow backup --reclaim` frees the room of what no record names, and of nothing else."""
 
 import math
+import shutil
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pytest
-from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, running_stores, until
 from tests.farm.operate.test_backup_faults import a_trace, holders, submit, winnow
@@ -16,19 +17,28 @@ from winnow.farm.operate.backup import back_up, path_in, restore
 from winnow.farm.operate.reclaim import Reclaimed
 from winnow.farm.packs.file import MAGIC as PACK_MAGIC
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.history import Logged
+from winnow.farm.records.inventory import read_inventory
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access.interface import EMPTY
-from winnow.farm.storage.blobs.client import StoredBlobs
-from winnow.trace.errors import BadInputError
+from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
+from winnow.trace import slim
 
 pytestmark = pytest.mark.anyio
 
 
 @pytest.fixture
 async def rig(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
-    monkeypatch.setattr(reclaim, "UNCLAIMED_FOR_S", 0.0)
+    monkeypatch.setattr(reclaim, "UNCLAIMED_FOR_S", 0)
     async with running_stores(tmp_path / "farm") as running:
+        await _take_the_inventory(running)
         yield running
+
+
+async def _take_the_inventory(rig: Rig) -> None:
+    """As a coordinator does when it starts."""
+    async with rig.client() as storage:
+        await patiently(partial(read_inventory, storage))
 
 
 async def _put(rig: Rig, data: bytes) -> str:
@@ -56,11 +66,11 @@ async def test_junk_leaves_the_stores_a_day_after_it_was_found_and_stays_in_the_
         await patiently(partial(storage.ledger.append, "unheard-of", [entry], EMPTY, "id"))
     for _ in range(2):
         said = await winnow(rig, "backup", saved, "--reclaim")
-        assert "Moved 0 " in said and "Another 2 must wait" in said
+        assert "Moved 0 " in said and "Another 3 must wait" in said
 
-    assert (await _reclaim(rig, saved)).moved == 2
-    await until(lambda: not (holders(rig, junk) or holders(rig, abandoned)))
-    assert all(len(holders(rig, blob)) >= 3 for blob in (trace, pack, of_a_new_kind))
+    assert (await _reclaim(rig, saved)).moved == 3
+    await until(lambda: not any(holders(rig, blob) for blob in (junk, abandoned, pack)))
+    assert all(len(holders(rig, blob)) >= 3 for blob in (trace, of_a_new_kind))
     assert path_in(saved, abandoned).read_bytes() == a_trace(1)
     await restore(rig.farm.config().store.access, saved, may_replace=True)
     assert not holders(rig, junk)
@@ -74,7 +84,7 @@ async def test_a_trace_or_a_build_that_is_sent_again_as_it_is_reclaimed_is_kept(
     saved, archive = tmp_path / "saved", tmp_path / "archive"
     archive.write_bytes(b"a large build")
     trace, bundle = await _put(rig, a_trace(0)), await _put(rig, archive.read_bytes())
-    await _reclaim(rig, saved)
+    await winnow(rig, "backup", saved, "--reclaim")
     mark, unsent = TraceRegistry._mark, {trace, bundle}
 
     async def send(blob: str) -> None:
@@ -94,7 +104,9 @@ async def test_a_trace_or_a_build_that_is_sent_again_as_it_is_reclaimed_is_kept(
     put_back = reclaim._Mover.put_back
 
     async def check_and_put_back(mover: reclaim._Mover, claimed: set[str]) -> None:
-        assert await _get(rig, trace) == a_trace(0)  # which must not rest on being put back
+        # Neither must rest on being put back, since the command may be killed before that.
+        assert await _get(rig, trace) == a_trace(0)
+        assert await _get(rig, bundle) == archive.read_bytes()
         await put_back(mover, claimed)
 
     monkeypatch.setattr(TraceRegistry, "_mark", mark_beside_a_sender)
@@ -112,11 +124,41 @@ async def test_a_trace_that_a_ledger_acknowledged_before_it_was_taken_back_is_no
     await back_up(access, tmp_path / "early")
     forgotten = (await submit(rig, a_trace(1), "second")).trace
     await restore(access, tmp_path / "early", may_replace=True)
-    assert await _reclaim(rig, saved) == Reclaimed(spared=1)
+    await _take_the_inventory(rig)
     await _put(rig, b"junk")
-    await _reclaim(rig, saved)
     assert await _reclaim(rig, saved) == Reclaimed(moved=1, moved_bytes=4, spared=1)
+    assert await _reclaim(rig, tmp_path / "another") == Reclaimed(spared=1)
     assert await _get(rig, forgotten) == a_trace(1)
+
+
+async def test_nor_is_one_that_a_lost_ledger_had_acknowledged(rig: Rig, tmp_path: Path) -> None:
+    trace = (await submit(rig, a_trace(0), "key")).trace
+    await rig.kill(*rig.stores)
+    for store in rig.stores:
+        shutil.rmtree(rig.farm.folder_of(store) / "ledger")
+    rig.start(*rig.stores)
+    await rig.whole(*rig.stores)
+    for _ in range(2):
+        assert await _reclaim(rig, tmp_path / "saved") == Reclaimed(spared=1)
+    assert len(holders(rig, trace)) >= 3
+
+
+async def test_a_log_that_a_worker_saves_again_as_it_is_reclaimed_keeps_its_copies(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its name reaches the ledger only after the command has ended."""
+    log, disown = await _put(rig, b"a replay's log"), TraceRegistry.disown_unless_saved
+
+    async def disown_beside_a_worker(registry: TraceRegistry, blob: str) -> bool:
+        monkeypatch.setattr(reclaim, "UNCLAIMED_FOR_S", 3600)
+        async with connect_blobs(rig.farm.config().new_worker_access()) as worker:
+            await patiently(partial(worker.put, b"a replay's log"))
+        return await disown(registry, blob)
+
+    monkeypatch.setattr(TraceRegistry, "disown_unless_saved", disown_beside_a_worker)
+    assert not (await _reclaim(rig, tmp_path / "saved")).moved
+    assert reclaim.UNCLAIMED_FOR_S == 3600
+    assert len(holders(rig, log)) >= 3 and await _get(rig, log) == b"a replay's log"
 
 
 async def test_the_retention_spares_a_build_that_was_sent_again_after_an_interrupted_reclaim(
@@ -125,13 +167,12 @@ async def test_the_retention_spares_a_build_that_was_sent_again_after_an_interru
     saved, archive = tmp_path / "saved", tmp_path / "archive"
     archive.write_bytes(b"a large build")
     bundle = await _put(rig, archive.read_bytes())
-    await _reclaim(rig, saved)
 
     async def die(*_: object) -> None:
         raise InterruptedError
 
     with monkeypatch.context() as patched, pytest.raises(InterruptedError):
-        patched.setattr(StoredBlobs, "delete", die)
+        patched.setattr(StoredBlobs, "drop_unclaimed", die)
         await _reclaim(rig, saved)
     await send_bundle(rig, archive)
     await _reclaim(rig, saved)
@@ -141,9 +182,21 @@ async def test_the_retention_spares_a_build_that_was_sent_again_after_an_interru
     assert await has_bundle(rig, bundle)
 
 
-async def test_nothing_is_reclaimed_from_a_bucket_since_another_farm_may_share_it(
-    tmp_path: Path,
+async def test_a_restore_brings_the_files_of_a_slim_log_that_were_once_reclaimed(
+    rig: Rig, tmp_path: Path
 ) -> None:
-    access = Rig(tmp_path / "farm").farm.config().store.access
-    with pytest.raises(BadInputError, match="another or an earlier farm"):
-        await reclaim.back_up_and_reclaim(replace(access, has_bucket=True), tmp_path / "saved")
+    access, files = rig.farm.config().store.access, await _put(rig, b"a build's files")
+    assert (await _reclaim(rig, tmp_path / "earlier")).moved == 1
+    await _put(rig, b"a build's files")
+    log = await _put(rig, slim.MAGIC + bytes.fromhex(files) + bytes(4))
+    records = {
+        "search.job": msgspec.msgpack.encode((0.0, Logged(1, log))),
+        "job.job": msgspec.json.encode({"job": "job", "replaying": {"times": 1}}),
+    }
+    async with rig.client() as storage:
+        for name, record in records.items():
+            await patiently(partial(storage.ledger.append, name, [record], EMPTY, name))
+    await back_up(access, tmp_path / "saved")
+    async with running_stores(tmp_path / "new") as new:
+        restored = await restore(new.farm.config().store.access, tmp_path / "saved", True)
+        assert not restored.missing and await _get(new, files) == b"a build's files"

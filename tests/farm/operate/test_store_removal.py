@@ -14,7 +14,10 @@ from winnow.farm.operate import backup
 from winnow.farm.operate.configure import LOOPBACK, new_farm
 from winnow.farm.operate.store_removal import remove_store
 from winnow.farm.storage.access.interface import EMPTY, UnavailableError
+from winnow.farm.storage.blobs.remote import CallFailedError, remote_stores
+from winnow.farm.storage.blobs.sealed import Key, first_line
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -90,7 +93,25 @@ async def test_a_dead_store_goes_unless_it_may_have_an_only_copy(
     async with seven.client() as storage:
         await patiently(lambda: storage.blobs.put(only.read_bytes().partition(b"\n")[2]))
     await remove_store(access, "store7", print)
+    copies = [path.name for store in seven.stores[:6] for path in copies_on(seven, store)]
+    assert all(copies.count(path.name) >= 3 for path in copies_on(seven, "store7"))
     await seven.whole(*seven.stores[:6])
+
+
+async def test_an_upload_that_ends_after_a_store_was_told_to_leave_does_not_count(
+    seven: Rig,
+) -> None:
+    data = bytes(CHUNK_BYTES)
+    async with remote_stores(seven.farm.config().store.access) as stores:
+
+        async def overtaken() -> AsyncIterator[bytes]:
+            yield first_line(manifest_of(data)) + data[:-1]
+            await asyncio.sleep(0.5)
+            await stores[-1].announce_its_removal()
+            yield data[-1:]
+
+        with pytest.raises(CallFailedError, match="being removed"):
+            await stores[-1].save(Key(blob_id(data)), overtaken())
 
 
 def test_no_voter_can_be_removed() -> None:

@@ -19,6 +19,7 @@ from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
+from winnow.farm.records.inventory import see_to_the_inventory
 from winnow.farm.runtime import expiry, service
 from winnow.farm.runtime.accepting import BACKLOG
 from winnow.farm.runtime.tasks import keep_running
@@ -93,6 +94,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             duties += [
                 Server(app, pem).serve([listener]),
                 storage.keep_trying_the_blobs(),
+                see_to_the_inventory(storage),
                 further.keep_enough(config),
                 _keep_dating_certificates(config, name, context.certificate_expiries),
             ]

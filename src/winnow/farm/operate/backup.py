@@ -4,7 +4,7 @@ A backup is a folder:
 
     ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
     secrets.sha256  the farm's id and a hash of its secrets, for credentials.py
-    unclaimed.json  what `--reclaim` has found and moved, for reclaim.py
+    unclaimed.json  what `--reclaim` has moved, for reclaim.py
     blobs/ab/ab...  every trace, log and build, each under its hash
 
 The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved
@@ -17,7 +17,6 @@ is moved in last, once it has been read back, and only if it has every write of 
 """
 
 import asyncio
-import collections
 import contextlib
 import fcntl
 import os
@@ -26,7 +25,15 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -36,7 +43,7 @@ from msgspec import Struct
 from winnow.farm.config import Access
 from winnow.farm.operate import credentials
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_archive, blobs_in_log
-from winnow.farm.records import roster
+from winnow.farm.records import inventory, roster
 from winnow.farm.runtime.service import sync_folder
 from winnow.farm.storage.access import restores
 from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply, as_in_use
@@ -49,7 +56,6 @@ from winnow.farm.storage.access.interface import (
 )
 from winnow.farm.storage.access.ledger import RECORD_FORMAT
 from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.storage.blobs.remote import PREFIXES
 from winnow.farm.storage.blobs.sealed import Key, WrongBytesError
 from winnow.farm.storage.ledger import epochs
 from winnow.farm.storage.ledger.copy import Copy, DamagedCopyError, send, verify
@@ -341,7 +347,9 @@ async def _put_back(
     Returns the blobs that it has uploaded or found on the farm, and the bases of the farm's own
     copies of those that it has not uploaded.
     """
-    earlier = await _keys_on_the_farm(blobs)
+    earlier: Mapping[str, Sequence[Key]] = {}
+    with contextlib.suppress(UnavailableError):  # such copies then stay, and only waste room
+        earlier = await blobs.keys_by_id()
     restored: set[str] = set()
     unsound: set[str] = set()
     damaged_on_the_farm: set[str] = set()
@@ -377,29 +385,20 @@ async def _put_back(
                 damaged_on_the_farm.add(blob_id)
 
     paths = {each.name: each for each in source.glob("blobs/*/*") if is_blob_id(each.name)}
-    # The archives go first, since they name more blobs.
+    # The archives and the logs go first, since they name more blobs, which a mark may call deleted.
     await for_each(map(paths.__getitem__, paths.keys() & named.archives), put)
     await for_each(named.archives - restored, read_on_the_farm)
     logs |= named.logs_of_replays()
+    await for_each(map(paths.__getitem__, paths.keys() & logs), put)
+    await for_each(logs - restored, read_on_the_farm)
     others = paths.keys() - restored - unsound - named.deleted()
     await for_each(map(paths.__getitem__, others), put)
-    await for_each(logs - restored, read_on_the_farm)
     await for_each(named.all() - restored, look_on_the_farm)
     transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
     transfer.missing = _still_wanted({*transfer.missing} - unsound, named)
     kept = (key for blob_id in named.all() - restored for key in earlier.get(blob_id, ()))
     found = (named.all() & earlier.keys()) - damaged_on_the_farm
     return restored | found, restores.bases_among(key.generation for key in kept)
-
-
-async def _keys_on_the_farm(blobs: StoredBlobs) -> dict[str, list[Key]]:
-    """They are by the blobs' ids. Those that cannot be listed now are left out."""
-    keys = collections.defaultdict(list)
-    with contextlib.suppress(UnavailableError):
-        for prefix in PREFIXES:
-            for key in await blobs.keys_under(prefix):
-                keys[key.blob_id].append(key)
-    return keys
 
 
 def copy_ledger(source: Path, draft: Path) -> Head:
@@ -425,7 +424,7 @@ async def _require_unused(access: Access) -> None:
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
     version = max((each.head.version for each in reports.values() if each.head), default=0)
-    if version and not await _has_only_listed_workers(access, version):
+    if version and not await _has_only_its_own_writes(access, version):
         raise BadInputError(
             f"this farm has a ledger of its own, with {version:,} writes. To drop every job and"
             " result that is not in the backup, add --replace"
@@ -441,12 +440,12 @@ async def _require_unused(access: Access) -> None:
         )
 
 
-async def _has_only_listed_workers(access: Access, writes: int) -> bool:
-    """Whether so many first writes are all the roster's, which a farm makes by itself."""
+async def _has_only_its_own_writes(access: Access, writes: int) -> bool:
+    """Whether so many first writes are all of the sorts that a farm makes by itself."""
     with tempfile.TemporaryDirectory() as scratch, contextlib.suppress(StoreError):
         async with connect(access, Path(scratch)) as storage:
-            page = await storage.ledger.read(roster.LOG)
-        return sum(each.version <= writes for each in page.appends) == writes
+            pages = [await storage.ledger.read(log) for log in (roster.LOG, inventory.LOG)]
+        return sum(each.version <= writes for page in pages for each in page.appends) == writes
     return False
 
 

@@ -1,21 +1,26 @@
 """Moves junk and abandoned uploads off the stores, and into a backup.
 
-Nothing can prove that a blob will never be named, since whoever saved it may only be paused. So
-nothing is destroyed: a blob leaves the stores only once the backup has a checked copy of it.
+A blob goes only on proof that nobody was promised it, or is about to be:
 
-    Monday's run     finds a blob that the ledger does not mention, and notes the farm's time
-    Tuesday's run    finds that it is still so, deletes it from the stores, and backs up again
-    every run        puts back any such blob that the ledger has come to mention
+    no earlier ledger has promised it   it is not in the inventory (records/inventory.py)
+    no other farm has                   in a bucket, it bears this farm's id (blobs/bucket_names.py)
+    this ledger has not                 no record mentions its id
+    nobody is about to name it          it has not been saved again for a day
 
-No acknowledged trace ever leaves the stores. A single one has marks in the ledger, which order its
-deletion against any submission (records/trace_registry.py). A pack has none, so packs stay. So does
-all that may have been acknowledged by a ledger which an operator has since taken back.
-journal/bugs/junk-is-never-removed.md has the argument in full.
+For the last, Monday's run has the stores mark their copies as unclaimed, and Tuesday's has them
+delete those that still have that mark. Whoever names a blob has just saved it, which ends the mark.
+
+Only a process that pauses for over a day between saving and naming could still be wronged. So a
+blob leaves the stores only once the backup has a checked copy, and every run puts back any such
+blob that the ledger has come to mention. A single trace is safe even then, since its marks in the
+ledger order its deletion against any submission (records/trace_registry.py).
 """
 
 import asyncio
 import contextlib
 import re
+from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -26,14 +31,15 @@ from winnow.farm.config import Access
 from winnow.farm.operate import backup
 from winnow.farm.operate.backup import Transfer, for_each, path_in, patiently
 from winnow.farm.operate.named_blobs import NamedBlobs, blobs_in_log, writes_in
-from winnow.farm.packs.file import MAGIC as PACK_MAGIC
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.inventory import read_inventory
 from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.runtime.service import write_private
 from winnow.farm.storage.access.client import ReplicatedStorage, connect
+from winnow.farm.storage.blobs.sealed import Key
 from winnow.trace.errors import BadInputError
 
-UNCLAIMED_FOR_S = 86_400.0
+UNCLAIMED_FOR_S = 86_400
 NOTES_FILE = "unclaimed.json"
 
 # It also finds an id that follows other hex digits, as a length in MessagePack may be.
@@ -48,22 +54,14 @@ class Reclaimed(Struct):
     moved_bytes: int = 0
     put_back: int = 0
     waiting: int = 0  # for a later run
-    spared: int = 0  # packs, and what is from before the ledger was taken back
+    spared: int = 0  # which an earlier ledger, or another farm, may have promised
 
 
 class _UnclaimedNotes(Struct):
-    decree: int = 0  # when the ledger was last taken back
-    # When each blob was first found unclaimed, or None for one that stays for good.
-    found_unix_s: dict[str, float | None] = {}
     moved: set[str] = set()
 
 
 async def back_up_and_reclaim(access: Access, folder: Path) -> tuple[Transfer, Reclaimed]:
-    if access.has_bucket:
-        raise BadInputError(
-            "nothing is reclaimed from a bucket, since what this farm's records do not name may be"
-            " the traces of another or an earlier farm (back up without --reclaim)"
-        )
     reclaimed = Reclaimed()
     transfer = await _one_round(access, folder, reclaimed, may_move=True)
     if reclaimed.moved:
@@ -87,7 +85,7 @@ async def _one_round(
             await mover.put_back(claimed)
             # A history that could not be read may be all that names a log.
             if may_move and not (transfer.damaged or transfer.missing):
-                await mover.move_all_but(claimed, decree)
+                await mover.move_all_but(claimed)
     return transfer
 
 
@@ -139,33 +137,37 @@ class _Mover:
         self._notes.moved -= claimed
         self._save_notes()
 
-    async def move_all_but(self, claimed: set[str], decree: int) -> None:
-        notes, now_unix_s = self._notes, self._storage.ledger.unix_s()
-        unclaimed = await patiently(self._list) - claimed
-        if decree != notes.decree:
-            notes.decree, notes.found_unix_s = decree, dict.fromkeys(unclaimed)
-        notes.found_unix_s = {it: notes.found_unix_s.get(it, now_unix_s) for it in unclaimed}
-        due = []
-        for blob, found_unix_s in notes.found_unix_s.items():
-            if found_unix_s is None or _start_of(self._folder, blob).startswith(PACK_MAGIC):
+    async def move_all_but(self, claimed: set[str]) -> None:
+        blobs, now_unix_s = self._storage.blobs, int(self._storage.ledger.unix_s())
+        since_unix_s, due = now_unix_s - UNCLAIMED_FOR_S, list[str]()
+        keys_of = await patiently(blobs.keys_by_id)
+        inventory = await patiently(partial(read_inventory, self._storage))
+        unclaimed = keys_of.keys() - claimed
+        newer = [blob for blob in unclaimed if blob not in inventory]
+        self._reclaimed.spared = len(unclaimed) - len(newer)
+
+        async def mark(blob: str) -> None:
+            marks = [await blobs.mark_unclaimed(key, now_unix_s) for key in keys_of[blob]]
+            if (latest_unix_s := max(filter(None, marks), default=None)) is None:
                 self._reclaimed.spared += 1
-            elif now_unix_s - found_unix_s > UNCLAIMED_FOR_S:
+            elif latest_unix_s <= since_unix_s and await self._is_backed_up(blob):
                 due.append(blob)
             else:
                 self._reclaimed.waiting += 1
-        due = [blob for blob in due if await self._is_backed_up(blob)]
-        notes.moved.update(due)
+
+        await for_each(newer, mark)
+        self._notes.moved.update(due)
         self._save_notes()
-        await for_each(due, self._move)
+        await for_each(due, lambda blob: self._move(blob, keys_of[blob], since_unix_s))
 
     async def _is_backed_up(self, blob: str) -> bool:
         return await asyncio.to_thread(backup.is_sound, path_in(self._folder, blob))
 
-    async def _list(self) -> set[str]:
-        return {blob async for blob in self._storage.blobs.list()}
-
-    async def _move(self, blob: str) -> None:
-        if await self._registry.delete_unless_saved(blob):
+    async def _move(self, blob: str, keys: Sequence[Key], since_unix_s: int) -> None:
+        if not await self._registry.disown_unless_saved(blob):
+            return
+        are_gone = [await self._storage.blobs.drop_unclaimed(key, since_unix_s) for key in keys]
+        if all(are_gone):
             self._reclaimed.moved += 1
             self._reclaimed.moved_bytes += path_in(self._folder, blob).stat().st_size
 

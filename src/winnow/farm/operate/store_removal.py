@@ -6,6 +6,8 @@
 3. The stores that answer must have each blob that the ledger names. That is all that can be known
    of a store that is silent, or that cannot read some of its folders.
 4. The voters enter the removal in their record of the members, for good.
+5. The command ends only once every blob has three copies on the stores that stay. That covers the
+   blobs of a silent store, and any that it took while it had forgotten that it was leaving.
 
 The store deletes nothing. If it runs again, it hands over any blob of which the farm has fewer than
 three copies, as a replaced machine does.
@@ -46,12 +48,17 @@ async def remove_store(access: Access, name: str, tell: Callable[[int], None]) -
         async with contextlib.AsyncExitStack() as stack:
             stores = await stack.enter_async_context(remote_stores(caller.access))
             leaving = next((store for store in stores if store.name == name), None)
+            others = [store for store in stores if store.name != name]
             if leaving is not None and not access.has_bucket:
                 if await _announce_to(leaving):
                     stack.push_async_callback(stop, start_watched(_keep_announcing(leaving)))
-                    await _wait_for_copies(leaving, [it for it in stores if it != leaving], tell)
+                    await _wait_for_copies([leaving], others, f"{name} stays", tell)
                 await _require_all_named_blobs(caller.access, name)
             await _enter_in_the_record(caller, name)
+            if not access.has_bucket:
+                answering = [store for store in others if not store.is_distrusted] or others
+                fate = f"{name} is out of the farm, but its disk must be kept"
+                await _wait_for_copies(answering, others, fate, tell)
 
 
 async def _announce_to(leaving: RemoteStore) -> bool:
@@ -73,15 +80,19 @@ async def _keep_announcing(leaving: RemoteStore) -> None:
 
 
 async def _wait_for_copies(
-    leaving: RemoteStore, others: list[RemoteStore], tell: Callable[[int], None]
+    sources: list[RemoteStore], others: list[RemoteStore], fate: str, tell: Callable[[int], None]
 ) -> None:
+    """Returns once three of the `others` have each blob that the `sources` have now."""
+    wanted = {prefix: await _copies_on(sources, prefix, fate) for prefix in PREFIXES}
     last_count, changed_s = 0, time.monotonic()
-    while scarce := [it for start in PREFIXES for it in await _scarce(start, leaving, others)]:
+    while scarce := [
+        it for start in PREFIXES for it in await _scarce(start, wanted[start], others)
+    ]:
         if len(scarce) != last_count:
             last_count, changed_s = len(scarce), time.monotonic()
             tell(last_count)
         takers = {store.name for store in others if not store.is_nearly_full}
-        reason = f"{leaving.name} stays, since {last_count:,} of its blobs lack copies elsewhere"
+        reason = f"{fate}, since {last_count:,} blobs lack copies on the other stores"
         if any(len(holders | takers) < COPIES for holders in scarce):
             raise UnavailableError(f"{reason}, and too few other stores have room for them")
         if time.monotonic() - changed_s > STANDSTILL_S:
@@ -89,17 +100,22 @@ async def _wait_for_copies(
         await asyncio.sleep(ASK_EVERY_S)
 
 
-async def _scarce(prefix: str, leaving: RemoteStore, others: list[RemoteStore]) -> list[set[str]]:
-    """The other holders of each copy with this prefix that the farm cannot do without yet."""
-    try:
-        own = await leaving.listing(prefix)
-    except CallFailedError as failure:
-        raise UnavailableError(f"{leaving.name} stays, since it has stopped answering") from failure
+async def _copies_on(stores: list[RemoteStore], prefix: str, fate: str) -> set[str]:
+    if not (listings := await Lister().ask(stores, prefix)):
+        raise UnavailableError(f"{fate}, since {stores[0].name} has stopped answering")
+    return set[str]().union(*(it.copies for it in listings.values()))
+
+
+async def _scarce(prefix: str, wanted: set[str], others: list[RemoteStore]) -> list[set[str]]:
+    """Takes the copies that are safe out of `wanted`, and gives the holders of each of the rest."""
+    if not wanted:
+        return []
     listings = await Lister().ask((store for store in others if not store.is_distrusted), prefix)
     staying = {name: listing for name, listing in listings.items() if not listing.is_leaving}
-    wanted = (own.copies | own.damaged).difference(*(it.tombstones for it in listings.values()))
-    holders = ({name for name, it in staying.items() if copy in it.copies} for copy in wanted)
-    return [names for names in holders if len(names) < COPIES]
+    wanted.difference_update(*(it.tombstones for it in listings.values()))
+    holders = {copy: {name for name, it in staying.items() if copy in it.copies} for copy in wanted}
+    wanted -= {copy for copy, names in holders.items() if len(names) >= COPIES}
+    return [holders[copy] for copy in wanted]
 
 
 async def _require_all_named_blobs(access: Access, name: str) -> None:

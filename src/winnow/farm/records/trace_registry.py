@@ -159,22 +159,21 @@ class TraceRegistry:
         for generation in sorted({*doomed, bases[-1]}):
             await self._storage.blobs.delete(blob, generation)
 
-    async def delete_unless_saved(self, blob: str) -> bool:
-        """Deletes a blob that is no acknowledged trace. Returns False if it is, or becomes one.
+    async def disown_unless_saved(self, blob: str) -> bool:
+        """Records that a blob which is no acknowledged trace is about to be deleted.
 
+        Returns False if it is one, or becomes one. A submission that comes later saves it again.
         It writes no `Deleting`. After a crash a sweep would finish that deletion weeks later, when
         the same bytes may have been saved as a build, which leaves no mark.
         """
         mark, version = await self.latest_mark(blob)
         if isinstance(mark, Saved):
             return False
-        generation, doomed = await self._generations_of(blob, mark.generation if mark else 0)
+        deleted = Deleted(self._storage.ledger.unix_s(), mark.generation if mark else 0)
         try:
-            await self._mark(blob, Deleted(self._storage.ledger.unix_s(), generation), version)
+            await self._mark(blob, deleted, version)
         except ConflictError:
             return False
-        for each in doomed:
-            await self._storage.blobs.delete(blob, each)
         return True
 
     async def _read_cursor(self) -> None:

@@ -31,6 +31,8 @@ from winnow.trace.file import parse_cover
 
 logger = logging.getLogger(__name__)
 
+# A pack that nobody has taken by then is saved again, well before `--reclaim` could remove it.
+UPLOAD_LASTS_S = 3600.0
 RETRY_S = 1.0
 SLOW_UPLOAD_S = 2.0
 # A trace that was refused is sent again after this long, and then after twice as long each time.
@@ -185,10 +187,12 @@ class Outbox:
             if not (taken and taken.complaint):
                 return taken
         # It is not packed anew from here on, or this upload would stay on the stores for nothing.
-        uploaded = await self._blobs.put(pack)
-        while not (taken := await self._offer_pack(night, uploaded, b"")):
-            await asyncio.sleep(RETRY_S)
-        return taken
+        while True:
+            uploaded, stale_unix_s = await self._blobs.put(pack), time.time() + UPLOAD_LASTS_S
+            while time.time() < stale_unix_s:
+                if taken := await self._offer_pack(night, uploaded, b""):
+                    return taken
+                await asyncio.sleep(RETRY_S)
 
     async def _deliver(self, path: Path, turns: asyncio.Semaphore) -> None:
         campaign, trace = _job_of(path), ""

@@ -19,6 +19,7 @@ from winnow.farm.config import BucketConfig
 from winnow.farm.runtime.tasks import stop
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.farm.storage.blobs.bucket import PART_BYTES, BlobBucket
+from winnow.farm.storage.blobs.bucket_names import name_of
 from winnow.farm.storage.blobs.remote import CallFailedError, remote_stores
 from winnow.farm.storage.blobs.sealed import Key, first_line, seal
 from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
@@ -44,7 +45,7 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
             async with remote_stores(rig.farm.worker.access) as stores:
                 with pytest.raises(CallFailedError):
                     await stores[0].save(large, seal(LARGE[:-1] + b"?", manifest_of(LARGE)))
-            bucket = BlobBucket(server.bucket)
+            bucket = BlobBucket(server.bucket, rig.farm.store.access.farm_id)
             _, *rest = [piece async for piece in bucket.read(large.blob_id, first=3)]
             assert b"".join(rest) == LARGE[3 * CHUNK_BYTES :]
 
@@ -60,7 +61,9 @@ async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
             with pytest.raises(DamagedError):
                 await blobs.get(again)
             with pytest.raises(UnavailableError):
-                await BlobBucket(structs.replace(server.bucket, url="s3://other")).confirm(large)
+                await BlobBucket(structs.replace(server.bucket, url="s3://other"), "a").confirm(
+                    large
+                )
 
             # Any one store speaks for the bucket.
             rig.kill(*STORES[:2])
@@ -86,15 +89,60 @@ async def test_a_damaged_object_does_not_hide_a_sound_one_of_another_generation(
     name, sealed = blob_id(data), first_line(manifest_of(data)) + data
     with contextlib.closing(S3Server(tmp_path / "s3")) as server:
         await server.start()
-        bucket = BlobBucket(server.bucket)
         async with blob_servers(tmp_path, server.bucket) as rig, rig.client() as blobs:
+            bucket = BlobBucket(server.bucket, farm_id := rig.farm.store.access.farm_id)
             await blobs.put(data, generation=7)
             for damaged in (b"?" + sealed[1:], sealed[:-1] + b"?", sealed[: 2 * CHUNK_BYTES]):
                 for generation in (0, 1):
-                    await bucket._store.put_async(str(Key(name, generation)), damaged)
+                    await bucket._store.put_async(name_of(Key(name, generation), farm_id), damaged)
                 assert await blobs.get(name) == data
                 _, *rest = [piece async for piece in bucket.read(name, first=2)]
                 assert rest == [data[2 * CHUNK_BYTES :]]
+
+
+async def _save(bucket: BlobBucket, data: bytes) -> Key:
+    await bucket.save(key := Key(blob_id(data)), seal(data, manifest_of(data)))
+    return key
+
+
+async def _has(bucket: BlobBucket, key: Key) -> bool:
+    try:
+        await bucket.confirm(key)
+    except NoSuchBlobError:
+        return False
+    return True
+
+
+async def test_no_deletion_takes_an_object_that_another_farm_may_rely_on(tmp_path: Path) -> None:
+    with contextlib.closing(S3Server(tmp_path / "s3")) as server:
+        await server.start()
+        ours, theirs = BlobBucket(server.bucket, "ours"), BlobBucket(server.bucket, "theirs")
+
+        own = await _save(ours, b"only ours")
+        await ours.delete(own)
+        assert not await ours._sizes_from(own.blob_id), "its room is free"
+
+        both, _ = await _save(ours, b"sent to both"), await _save(theirs, b"sent to both")
+        read = await _save(ours, b"ours, and read by the other")
+        assert not (await theirs.listing(read.blob_id)).copies and await _has(theirs, read)
+        old = Key(blob_id(b"of the last release"))
+        sealed = first_line(manifest_of(b"of the last release")) + b"of the last release"
+        await ours._store.put_async(str(old), sealed)
+        assert await _has(ours, old) and (await ours.listing(old.blob_id)).copies == {str(old)}
+        assert await ours.mark_unclaimed(old, 5) is None
+        for key in (both, read, old):
+            await ours.delete(key)
+            assert await _has(theirs, key) and not await _has(ours, key)
+            assert not (await ours.listing(key.blob_id)).copies
+        assert await _has(ours, await _save(ours, b"of the last release"))
+
+        junk, named = await _save(ours, b"junk"), await _save(ours, b"saved again")
+        for key in (junk, named):
+            assert [await ours.mark_unclaimed(key, unix_s) for unix_s in (5, 9)] == [5, 5]
+            assert not await ours.drop_unclaimed(key, 4) and await _has(ours, key)
+        await _save(ours, b"saved again")
+        assert await ours.drop_unclaimed(junk, 5) and not await ours._sizes_from(junk.blob_id)
+        assert not await ours.drop_unclaimed(named, 5) and await _has(ours, named)
 
 
 @contextlib.asynccontextmanager
@@ -196,7 +244,7 @@ async def test_a_cancelled_upload_leaves_no_parts_in_the_bucket() -> None:
 
     async with RawTestServer(answer) as server:
         config = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
-        saving = asyncio.create_task(BlobBucket(config).save(Key(blob_id(LARGE)), stalling()))
+        saving = asyncio.create_task(BlobBucket(config, "a").save(Key(blob_id(LARGE)), stalling()))
         await until(lambda: "PUT" in methods)
         await stop(saving)
     assert methods[-1] == "DELETE"
@@ -208,7 +256,7 @@ async def test_a_blob_can_be_restored_to_a_bucket_that_refuses_deletions(tmp_pat
 
     async def refuses(request: web.BaseRequest) -> bool:
         if request.method == "PUT":
-            written.add(Path(request.path).name)
+            written.add(Path(request.path).name.partition(".farm-")[0])
         return request.method != "PUT"
 
     async with on_a_stand_in(tmp_path, refuses) as rig, rig.client() as blobs:
@@ -253,5 +301,5 @@ async def test_a_bucket_that_asks_to_slow_down_is_not_taken_for_one_that_fails()
 
     async with RawTestServer(answer) as server:
         config = BucketConfig("s3://winnow/farm", str(server.make_url("")), "here", "key", "secret")
-        await BlobBucket(config).save(Key(blob_id(b"log")), seal(b"log", manifest_of(b"log")))
+        await BlobBucket(config, "a").save(Key(blob_id(b"log")), seal(b"log", manifest_of(b"log")))
     assert saved == [first_line(manifest_of(b"log")) + b"log"]

@@ -12,7 +12,7 @@ never take one back. Start reading at `client.py`.
     server.py     one store's blob server
     folder.py     keeps its copies on its own disk, and saves small ones together (groups.py)
     watching.py   notices when someone else removes them
-    bucket.py     keeps them in an S3 bucket instead
+    bucket.py     keeps them in an S3 bucket instead, under the names of bucket_names.py
     placement.py  which stores a blob belongs on
     repair.py     makes up for lost copies, with listings.py, fetching.py and removal.py
 """

@@ -2,7 +2,8 @@
 
 The stores then keep no copies, so the promise that an acknowledged trace is never lost rests on the
 bucket. Blobs still pass through a store, which checks them on the way. So no worker holds the
-bucket's keys, with which it could overwrite or delete any trace.
+bucket's keys, with which it could overwrite or delete any trace. bucket_names.py says how farms
+that share a bucket keep out of each other's way.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ from obstore.store import S3Store
 
 from winnow.farm.config import BucketConfig
 from winnow.farm.storage.access.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.farm.storage.blobs.bucket_names import DAMAGED, DELETED, BucketContents, name_of
 from winnow.farm.storage.blobs.remote import Listing, Stock
 from winnow.farm.storage.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, joined
 from winnow.trace.hashing import CHUNK_BYTES
@@ -51,8 +53,6 @@ TRY_AGAIN_BYTES_PER_S = 1e6
 SMALL_TRACE_BYTES = 2**16
 ABORT_S = 3.0  # how long a cancelled upload waits for the bucket to drop its parts
 
-# An empty file with this suffix tells every store that an object has once failed its check.
-_DAMAGED = ".damaged"
 _NO_TRACE = "it can take no trace"
 
 Answer = TypeVar("Answer")
@@ -63,7 +63,8 @@ class BlobBucket:
 
     is_nearly_full = False  # All stores share the bucket, so no other is a better choice.
 
-    def __init__(self, bucket: BucketConfig) -> None:
+    def __init__(self, bucket: BucketConfig, farm_id: str) -> None:
+        self._farm_id = farm_id
         settings = {
             "endpoint": bucket.endpoint,
             "region": bucket.region,
@@ -125,7 +126,7 @@ class BlobBucket:
 
         If a piece fails its check, the upload is abandoned and replaces nothing.
         """
-        pieces, start = aiter(checked), bytearray()
+        name, pieces, start = name_of(key, self._farm_id), aiter(checked), bytearray()
         async for piece in pieces:
             start += piece
             if len(start) >= PART_BYTES:
@@ -133,12 +134,10 @@ class BlobBucket:
         try:
             with _outages():
                 if len(start) < PART_BYTES:
-                    put = partial(
-                        self._store.put_async, str(key), bytes(start), use_multipart=False
-                    )
+                    put = partial(self._store.put_async, name, bytes(start), use_multipart=False)
                     await _slowing_down(put)
                 else:
-                    await self._put_in_parts(str(key), joined(bytes(start), pieces))
+                    await self._put_in_parts(name, joined(bytes(start), pieces))
         except UnavailableError:
             self._refused_bytes = min(len(start), PART_BYTES)
             self._has_doubt.set()
@@ -186,7 +185,7 @@ class BlobBucket:
                 except WrongBytesError as error:
                     damage = error
                     with contextlib.suppress(BaseError):
-                        await self._store.put_async(name + _DAMAGED, b"", use_multipart=False)
+                        await self._store.put_async(name + DAMAGED, b"", use_multipart=False)
         if damage is None:
             raise NoSuchBlobError("the bucket does not have it")
         raise DamagedError(f"the bucket's copy is damaged: {damage}") from damage
@@ -196,15 +195,39 @@ class BlobBucket:
             pass
 
     async def delete(self, key: Key, unix_s: float = math.inf, heir: int | None = None) -> None:
+        name = name_of(key, self._farm_id)
         with _outages():
-            await self._store.delete_async(str(key))
+            contents = await self._contents(key.blob_id)
+            for each in {name, *(copy.name for copy in contents.own_of(key))}:
+                await self._store.delete_async(each)
+            if contents.foreign or any(copy.key == key for copy in contents.shared):
+                with contextlib.suppress(BaseError):  # a full bucket must still be able to delete
+                    await self._store.put_async(name + DELETED, b"", use_multipart=False)
+
+    async def mark_unclaimed(self, key: Key, unix_s: int) -> int | None:
+        """The mark is another name, so no deletion of a marked copy can reach a later upload."""
+        name = name_of(key, self._farm_id)
+        with _outages():
+            marks = [it.unclaimed_unix_s for it in (await self._contents(key.blob_id)).own_of(key)]
+            if None not in marks:
+                return max(filter(None, marks), default=None)
+            await self._store.copy_async(name, name_of(key, self._farm_id, unix_s))
+            await self._store.delete_async(name)
+        return unix_s
+
+    async def drop_unclaimed(self, key: Key, since_unix_s: int) -> bool:
+        with _outages():
+            copies = (await self._contents(key.blob_id)).own_of(key)
+            due = [it for it in copies if (it.unclaimed_unix_s or math.inf) <= since_unix_s]
+            for copy in due:
+                await self._store.delete_async(copy.name)
+        return due == copies
 
     async def listing(self, prefix: str) -> Listing:
         with _outages():
-            names = await self._sizes_from(prefix)
-        copies = frozenset(filter(Key.parse, names))
-        damaged = frozenset(name for name in copies if name + _DAMAGED in names)
-        return Listing(copies - damaged, damaged=damaged)
+            copies = (await self._contents(prefix)).lasting
+        sound = frozenset(str(copy.key) for copy in copies if not copy.was_damaged)
+        return Listing(sound, damaged=frozenset(str(copy.key) for copy in copies) - sound)
 
     async def stock(self, revisions: bool) -> Stock:
         with _outages():
@@ -212,8 +235,12 @@ class BlobBucket:
         return Stock(free_bytes=0, has_room=not self._is_full, lacking=0, fault=self._fault)
 
     async def _copies_of(self, blob_id: str) -> AsyncIterator[tuple[str, int]]:
-        """The name and the size of each generation. The usual one comes first, with no listing."""
-        usual = str(Key(blob_id))
+        """The name and the size of each copy. The usual one comes first, with no listing.
+
+        A farm may come to rely on whatever it has read, as when it takes the place of one that was
+        lost. So it reads another farm's object only by making a copy of its own.
+        """
+        usual = name_of(Key(blob_id), self._farm_id)
         tried = None
         with contextlib.suppress(FileNotFoundError):
             tried = usual, (await self._store.head_async(usual))["size"]
@@ -221,9 +248,16 @@ class BlobBucket:
             yield tried
         # A listing fails if the whole bucket is missing, so that is not mistaken for a missing
         # blob.
-        for name, size_bytes in (await self._sizes_from(blob_id)).items():
-            if Key.parse(name) and (name, size_bytes) != tried:
-                yield name, size_bytes
+        contents = await self._contents(blob_id)
+        for copy in contents.lasting:
+            if (copy.name, copy.size_bytes) != tried:
+                yield copy.name, copy.size_bytes
+        for copy in () if contents.lasting else contents.foreign:
+            await self._store.copy_async(copy.name, usual)
+            yield usual, copy.size_bytes
+
+    async def _contents(self, start: str) -> BucketContents:
+        return BucketContents(await self._sizes_from(start), self._farm_id)
 
     async def _sizes_from(self, start: str) -> dict[str, int]:
         """The objects whose names begin with `start`, each with its size in bytes."""

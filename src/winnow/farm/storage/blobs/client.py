@@ -19,6 +19,7 @@ from collections.abc import (
     Awaitable,
     Callable,
     Iterable,
+    Mapping,
     Sequence,
 )
 from functools import partial
@@ -196,6 +197,38 @@ class StoredBlobs:
         """
         await self._bury(Key(blob_id, generation), self.unix_s())
 
+    async def mark_unclaimed(self, key: Key, unix_s: int) -> int | None:
+        """Marks each copy that has no mark yet, and gives the time of the latest mark.
+
+        Gives None if there is no copy that this farm could delete.
+        """
+        marks = await self._on_each(key, lambda store: store.mark_unclaimed(key, unix_s))
+        return max(filter(None, marks), default=None)
+
+    async def drop_unclaimed(self, key: Key, since_unix_s: int) -> bool:
+        """Deletes the copies that have been marked since then. Returns whether none is left.
+
+        Each store decides for its own copy, so an upload keeps all three of those that it made.
+        """
+        return all(await self._on_each(key, lambda store: store.drop_unclaimed(key, since_unix_s)))
+
+    async def _on_each(
+        self, key: Key, call: Callable[[RemoteStore], Awaitable[Answer]]
+    ) -> Sequence[Answer]:
+        """Makes the call on every store that may have a copy, and gives the answers that came."""
+        if self._copies == 1:
+            return await self._on_enough(key.blob_id, call, SILENCE_S)
+        answers: list[Answer] = []
+
+        async def ask(store: RemoteStore) -> None:
+            with contextlib.suppress(CallFailedError):
+                answers.append(await call(store))
+
+        await asyncio.gather(*(ask(store) for store in self._stores if not store.is_distrusted))
+        if len(self._stores) - len(answers) >= COPIES:
+            raise UnavailableError(f"too few stores answer about blob {key.blob_id}")
+        return answers
+
     async def _bury(self, key: Key, unix_s: float, heir: int | None = None) -> None:
         try:
             await self._on_enough(key.blob_id, lambda store: store.delete(key, unix_s, heir))
@@ -225,6 +258,14 @@ class StoredBlobs:
         for prefix in PREFIXES:
             for blob_id in await self._ids_under(prefix):
                 yield blob_id
+
+    async def keys_by_id(self) -> Mapping[str, Sequence[Key]]:
+        """The keys of every blob. It fails as `list` does."""
+        keys: dict[str, tuple[Key, ...]] = {}
+        for prefix in PREFIXES:
+            for key in await self.keys_under(prefix):
+                keys[key.blob_id] = (*keys.get(key.blob_id, ()), key)
+        return keys
 
     async def is_listed(self, blob_id: str) -> bool:
         """Whether `list` would give this blob. It needs no answer from every store either."""

@@ -5,6 +5,9 @@
     blobs/9f/9f86...0a08.0.damaged    a copy that failed its check, kept until a good one is here
     blobs/arriving/                   what is being written
 
+A copy that is read-only has been marked as unclaimed by `--reclaim`, at its time of modification.
+Every save replaces the file, and so ends that mark.
+
 A file gets its name only once it is whole and synced. So there is no index to rebuild and no log to
 replay, and a store that crashed serves again as soon as its program has started.
 
@@ -21,6 +24,7 @@ import os
 import resource
 import secrets
 import shutil
+import stat
 import time
 import zlib
 from collections.abc import (
@@ -270,6 +274,35 @@ class BlobFolder:
         """`unix_s` is the farm's time. A later date could delete copies that are yet to come."""
         await asyncio.to_thread(self._bury, key, min(time.time(), unix_s), heir)
 
+    async def mark_unclaimed(self, key: Key, unix_s: int) -> int | None:
+        """Marks this copy, unless it has a mark. Gives the mark's time, or None for no copy."""
+
+        def mark() -> int | None:
+            with self._changing(key), contextlib.suppress(FileNotFoundError):
+                if (marked_unix_s := _unclaimed_unix_s(self._path(key))) is not None:
+                    return marked_unix_s
+                os.utime(self._path(key), (unix_s, unix_s))
+                self._path(key).chmod(stat.S_IRUSR)
+                return unix_s
+            return None
+
+        return await asyncio.to_thread(mark)
+
+    async def drop_unclaimed(self, key: Key, since_unix_s: int) -> bool:
+        """Removes this copy if it has been marked since then. Returns whether none is left.
+
+        The tombstone is empty. It has no date, so it removes no copy from any other store.
+        """
+
+        def drop() -> bool:
+            with self._changing(key):
+                if (_unclaimed_unix_s(self._path(key)) or math.inf) <= since_unix_s:
+                    self._path(key).unlink()
+                    _create(self._path(key, _DELETED)).close()
+                return not self._path(key).exists()
+
+        return await asyncio.to_thread(drop)
+
     def deletions(self, keys: Iterable[Key]) -> list[tuple[Key, Deletion]]:
         """When each of these files was deleted, of those that have a tombstone. It blocks."""
         found = []
@@ -355,8 +388,8 @@ class BlobFolder:
         return free_bytes
 
     def has_a_file(self, key: Key) -> bool:
-        """Whether there is a file for this copy, which may be damaged."""
-        return os.path.lexists(self._path(key))
+        """Whether there is a file for this copy that is to stay. It may be damaged."""
+        return os.path.lexists(self._path(key)) and _unclaimed_unix_s(self._path(key)) is None
 
     async def stock(self, revisions: bool) -> Stock:
         def take_stock() -> Stock:
@@ -530,6 +563,13 @@ def _written_unix_s(path: Path) -> float:
         return path.stat().st_mtime
     except FileNotFoundError:
         return -math.inf
+
+
+def _unclaimed_unix_s(path: Path) -> int | None:
+    with contextlib.suppress(OSError):
+        if not (status := path.stat()).st_mode & stat.S_IWUSR:
+            return int(status.st_mtime)
+    return None
 
 
 def _with_checksum(text: bytes) -> bytes:

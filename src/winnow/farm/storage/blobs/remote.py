@@ -195,6 +195,20 @@ class RemoteStore:
         async with self._call("DELETE", f"copies/{key}", params=query):
             pass
 
+    async def mark_unclaimed(self, key: Key, unix_s: int) -> int | None:
+        """Marks the store's copy as unclaimed, unless it is marked. Any later save ends the mark.
+
+        Gives the time of the mark, or None if the store has no copy that it could delete.
+        """
+        async with self._call("PUT", f"copies/{key}/unclaimed/{unix_s}") as response:
+            marked_unix_s: int | None = msgspec.json.decode(await response.read(), type=int | None)
+            return marked_unix_s
+
+    async def drop_unclaimed(self, key: Key, since_unix_s: int) -> bool:
+        """Deletes the copy if it has been marked since then. Returns whether none is left."""
+        async with self._call("DELETE", f"copies/{key}/unclaimed/{since_unix_s}") as response:
+            return msgspec.json.decode(await response.read(), type=bool)
+
     async def deletions(self, keys: Sequence[Key]) -> dict[Key, Deletion]:
         """When each of these files was deleted, of those for which it has a tombstone."""
         async with self._call("POST", "deletions", data=msgspec.msgpack.encode(keys)) as response:

@@ -129,6 +129,8 @@ class BlobServer:
                 web.post("/{store}/deletions", self._date_tombstones),
                 web.post("/{store}/copies/{key}/confirm", self._confirm),
                 web.delete("/{store}/copies/{key}", self._delete),
+                web.put("/{store}/copies/{key}/unclaimed/{unix_s:[0-9]+}", self._mark_unclaimed),
+                web.delete("/{store}/copies/{key}/unclaimed/{unix_s:[0-9]+}", self._drop_unclaimed),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
                 web.get("/{store}/members", self._list_members),
@@ -154,8 +156,6 @@ class BlobServer:
             raise web.HTTPBadRequest(text="there is no such call")
         if request.match_info["store"] != self._name:
             raise web.HTTPMisdirectedRequest(text=f"this is {self._name}")
-        if self._is_leaving and request.match_info.handler in (self._save, self._confirm):
-            raise web.HTTPServiceUnavailable(text="it is being removed")
         try:
             return await handler(request)
         except tuple(_STATUS_OF) as error:
@@ -183,6 +183,10 @@ class BlobServer:
         self._leaving_until_s = time.monotonic() + LEAVING_LASTS_S
         return web.Response()
 
+    def _require_to_be_staying(self) -> None:
+        if self._is_leaving:
+            raise web.HTTPServiceUnavailable(text="it is being removed")
+
     def _machine_of(self, request: web.Request) -> str | None:
         """Checks the request's password, and gives the worker's machine that it belongs to.
 
@@ -202,12 +206,14 @@ class BlobServer:
         key, machine = _key_in(request), self._machine_of(request)
         if self.repairer is not None:
             self.repairer.uploads += 1
+        self._require_to_be_staying()
         async with self._saves.taken_by(machine):
             pieces = checked(key.blob_id, self._while_admitted(request))
             if machine is None:
                 await self._copies.save(key, pieces)
             else:
                 await self._save_charged(machine, key, pieces)
+        self._require_to_be_staying()  # since its last listing may have lacked this copy
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -283,6 +289,7 @@ class BlobServer:
 
     async def _confirm(self, request: web.Request) -> web.Response:
         await self._copies.confirm(_key_in(request))
+        self._require_to_be_staying()
         return web.Response()
 
     async def _delete(self, request: web.Request) -> web.Response:
@@ -290,6 +297,14 @@ class BlobServer:
         heir = Key.parse(f"{key.blob_id}.{request.query.get('heir')}")
         await self._copies.delete(key, unix_s, heir.generation if heir else None)
         return web.Response()
+
+    async def _mark_unclaimed(self, request: web.Request) -> web.Response:
+        key, unix_s = _key_in(request), int(request.match_info["unix_s"])
+        return web.json_response(await self._copies.mark_unclaimed(key, unix_s))
+
+    async def _drop_unclaimed(self, request: web.Request) -> web.Response:
+        key, unix_s = _key_in(request), int(request.match_info["unix_s"])
+        return web.json_response(await self._copies.drop_unclaimed(key, unix_s))
 
     async def _list(self, request: web.Request) -> web.Response:
         is_checked = self.repairer is None or self.repairer.is_checked
@@ -404,7 +419,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         else:
             from winnow.farm.storage.blobs.bucket import BlobBucket  # its library takes 16 MB
 
-            bucket = BlobBucket(config.bucket)
+            bucket = BlobBucket(config.bucket, config.access.farm_id)
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
             upkeep = [partial(bucket.keep_trying_to_write, name)]
         server.members = gatekeeper.members = members
