@@ -77,7 +77,7 @@ class Access(Struct):
     farm_id: str
     stores: tuple[StoreAddress, ...]
     role: Literal["store", "coordinator", "worker"]
-    password: str  # for a worker, its machine's key. If this is empty, that is in machine.key
+    password: str  # for a worker, its machine's key, unless it has that in machine.key
     ledger_secret: str = ""  # opens the ledger, so workers do not get it
     authority: str | None = None  # the certificate of the stores' CA, as PEM. It turns TLS on
     has_bucket: bool = False  # if so, the stores pass blobs on to S3, and keep no copies

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.rig import Rig, wait_until
 from bench.farm.standin import Planted, standin_trace
@@ -32,7 +33,10 @@ def test_a_farm_on_a_bucket_refuses_work_while_that_is_away_and_can_be_backed_up
         keys = {"AWS_ACCESS_KEY_ID": bucket.access_key, "AWS_SECRET_ACCESS_KEY": bucket.secret_key}
         command = [WINNOW, "up", "--dir", str(farm.folder), "--workers", "0", "--detach"]
         command += ["--bucket", bucket.url, "--bucket-endpoint", bucket.endpoint]
+        farm.create_if_new(bucket=replace(bucket, secret_key="one that has been withdrawn"))
         subprocess.run(command, env=os.environ | keys, check=True)
+        subprocess.run(command, env=os.environ | keys | {"AWS_ACCESS_KEY_ID": "?"}, check=True)
+        assert farm.config().store.bucket == bucket, "only keys that work replace the earlier ones"
         client = Rig(farm).client
         trace = client.submit(TRACE, "first").trace
         assert not list(farm.folder.glob("nodes/*/blobs/*"))

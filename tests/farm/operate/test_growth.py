@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+import trustme
 
 from bench.farm.rig import wait_until
 from bench.farm.standin import Planted, standin_trace
@@ -22,12 +23,13 @@ from winnow.cli.connection import patiently
 from winnow.farm.client import Client
 from winnow.farm.config import BucketConfig
 from winnow.farm.model.pools import JoinRequest
+from winnow.farm.operate import growth
 from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.local import LocalFarm, Node, SharedAddress
 from winnow.farm.operate.zones import what_one_loss_costs
 from winnow.farm.runtime.ports import claim_block, require_to_be_reached
 from winnow.farm.storage.access.calls import Report
-from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.access.members import Members, save_members
 from winnow.trace.errors import BadInputError
 
 SERVER = "127.0.0.1"
@@ -48,12 +50,13 @@ class Machines:
         where = ("--dir", self.server.folder, "--host", SERVER, "--port", self.port)
         return winnow("up", *where, "--workers", 0, "--detach")
 
-    def start(self, node: Node) -> None:
-        machine = LocalFarm(self._folder / node.name)
+    def start(self, node: Node, folder: str = "") -> LocalFarm:
+        machine = LocalFarm(self._folder / (folder or node.name))
         machine.config_folder.mkdir(parents=True)
         shutil.copy(self.server.config_folder / f"{node.role}.json", machine.config_folder)
         self._stack.callback(machine.stop)
         machine.start([node])
+        return machine
 
     def begin_to_move(self, store: str, host: str) -> subprocess.Popen[str]:
         """Returns once the command has said what to run on the new machine."""
@@ -96,7 +99,7 @@ def test_a_farm_on_one_server_grows_under_load_and_outlives_that_server(machines
             interrupted.kill()
             machines.up()
             assert all(node.alive for node in machines.server.nodes()), "the old store stays"
-            risks = []
+            risks, trusts = [], []
             for number in range(2, 7):
                 mover = machines.begin_to_move(f"store{number}", f"127.0.0.{number}")
                 assert machines.server.folder_of(f"store{number}").exists()
@@ -105,10 +108,12 @@ def test_a_farm_on_one_server_grows_under_load_and_outlives_that_server(machines
                 assert mover.returncode == 0, complaints
                 assert not machines.server.folder_of(f"store{number}").exists()
                 risks.append(bool(json.loads(told)["risk"]))
+                trusts.append(machines.server.config().coordinator.trust_one_machine)
         finally:
             is_over.set()
         load.result()
-    assert risks == [True, True, True, False, False]
+    assert risks == trusts == [True, True, True, False, False]
+    assert "until 3 machines have workers" in machines.client().workers().shortage
     access = machines.client(up["join_token"]).join(JoinRequest("w1", False, "", "w1"))
     assert [store.host for store in access.stores] == [f"127.0.0.{it}" for it in range(1, 7)]
 
@@ -127,6 +132,69 @@ def test_a_farm_on_one_server_grows_under_load_and_outlives_that_server(machines
         assert (
             patiently(partial(client.status, str(receipt.job)), PATIENCE_S).trace == receipt.trace
         )
+
+
+def test_a_move_goes_on_past_a_dead_machine_and_does_not_call_that_erased(
+    machines: Machines,
+) -> None:
+    machines.up()
+    machines.begin_to_move("store2", "127.0.0.2").kill()
+    first = machines.start(Node("store2", "store"), "first")
+    old_log = machines.server.log_of("store2")
+    wait_until(lambda: "another machine has its place" in old_log.read_text(), PATIENCE_S)
+    first.stop()
+
+    mover = machines.begin_to_move("store2", "127.0.0.3")
+    machines.start(Node("store2", "store"))
+    told, complaints = mover.communicate(timeout=PATIENCE_S)
+    assert mover.returncode == 0, complaints
+    assert not machines.server.folder_of("store2").exists()
+    assert not machines.server.config().store.access.sole
+    assert "--erased store2" in json.loads(told)["remarks"][-1]
+
+
+def test_only_a_disk_that_was_found_and_emptied_counts_as_erased(tmp_path: Path) -> None:
+    (farm := LocalFarm(tmp_path / "farm")).create_if_new()
+    access, folder = farm.config().store.access, farm.folder_of("store2")
+    store = access.stores[1]
+    (note := growth._note_of(farm, store)).parent.mkdir()
+    note.write_text(store.issued_identity)
+    folder.mkdir(parents=True)
+    assert not growth._erase(farm, store), "its disk is not mounted"
+
+    (disk := tmp_path / "disk").mkdir()
+    folder.symlink_to(disk)
+    save_members(folder, access.farm_id, Members.of(access))
+    with pytest.raises(BadInputError, match="remove the link"):
+        growth._erase(farm, store)
+    shutil.rmtree(disk)
+    folder.unlink()
+    assert growth._erase(farm, store)
+
+
+def test_a_kept_copy_of_the_configuration_knows_its_server(
+    machines: Machines, tmp_path: Path
+) -> None:
+    machines.server.create_if_new(address=SharedAddress(SERVER, port=machines.port))
+    kept = LocalFarm(tmp_path / "kept")
+    shutil.copytree(machines.server.config_folder, kept.config_folder)
+    assert kept.host == SERVER
+
+    (kept.config_folder / "host").unlink()  # as in a copy that the last release made
+    kept.complete_the_config("127.0.0.9")
+    assert not kept.host
+    kept.complete_the_config(SERVER)
+    assert kept.host == SERVER
+
+
+def test_up_brings_back_a_farm_that_has_the_operators_own_certificate(
+    machines: Machines, tmp_path: Path
+) -> None:
+    machines.server.create_if_new(address=SharedAddress(SERVER, port=machines.port))
+    own = trustme.CA().issue_cert("farm.example.com")
+    own.private_key_and_cert_chain_pem.write_to_path(tmp_path / "own.pem")
+    winnow("configure", "-o", machines.server.config_folder, "--certificate", tmp_path / "own.pem")
+    assert machines.up()["url"].startswith("https://")
 
 
 def test_a_machine_joins_with_the_token_that_up_has_printed(machines: Machines) -> None:

@@ -77,7 +77,12 @@ def up(
 
     from winnow.farm.operate.configure import FIRST_PORT
     from winnow.farm.operate.local import LocalFarm, SharedAddress
-    from winnow.farm.operate.readiness import NotReadyError, bring_up, require_no_other_release
+    from winnow.farm.operate.readiness import (
+        NotReadyError,
+        bring_up,
+        renew_the_buckets_keys,
+        require_no_other_release,
+    )
 
     if bucket_endpoint and not bucket:
         raise BadInputError("--bucket-endpoint needs --bucket")
@@ -87,6 +92,7 @@ def up(
     address = None if host is None else SharedAddress(host_in(host), listen, port or FIRST_PORT)
     new_bucket = bucket_config(bucket, bucket_endpoint) if bucket else None
     farm.create_if_new(bucket=new_bucket, address=address)
+    farm.complete_the_config(address and address.host)
     serving = farm.config().coordinator
     if address and (
         address.host != farm.host
@@ -102,6 +108,8 @@ def up(
     kept = farm.config().store.bucket
     if bucket and (not kept or bucket != kept.url or bucket_endpoint not in (None, kept.endpoint)):
         raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")
+    if new_bucket and asyncio.run(renew_the_buckets_keys(farm, new_bucket)):
+        note("The stores now have the bucket's keys from this environment.")
     if farm.settle_sandbox():
         note("No sandbox works here, so the farm takes work only with the token below.")
     wanted = farm.plan(workers)
@@ -154,15 +162,25 @@ def grow(
     """
     from winnow.farm.operate import growth
     from winnow.farm.operate.local import LocalFarm
+    from winnow.farm.operate.readiness import NotReadyError
 
     farm = LocalFarm(folder)
     farm.require_no_running_twin()
-    moved = run_on_the_stores(growth.move_store(farm, store, host_in(host), note))
+    try:
+        moved, remarks = run_on_the_stores(growth.move_store(farm, store, host_in(host), note))
+    except NotReadyError as error:
+        raise CommandError(f"{error}\nIt is safe to run this again.", Status.REFUSED) from error
     risk = _risk_of(farm)
+    lines = [f"{moved.name} is now at {moved.host}, in zone {moved.zone}.", *remarks]
     finish(
-        f"{moved.name} is now at {moved.host}, in zone {moved.zone}. Delete any snapshot of this"
-        f" machine from before the move.\n{risk or 'The loss of any one machine is survived.'}",
-        {"name": moved.name, "host": moved.host, "zone": moved.zone, "risk": risk or None},
+        "\n".join([*lines, risk or "The loss of any one machine is survived."]),
+        {
+            "name": moved.name,
+            "host": moved.host,
+            "zone": moved.zone,
+            "risk": risk or None,
+            "remarks": remarks,
+        },
     )
 
 

@@ -74,10 +74,7 @@ class Farm(Struct):
         raise BadInputError(f"{COORDINATOR_FILE} has no token with the right to {right}")
 
     def new_worker_access(self) -> Access:
-        """The settings with which a worker reaches the stores, with a new machine key included.
-
-        A worker that has these needs no separate `machine.key` file.
-        """
+        """The settings with which a worker reaches the stores, with a new machine key included."""
         key = keys.new_key(self.store.access, "local")
         return structs.replace(self.worker.access, password=key)
 
@@ -159,8 +156,8 @@ class Farm(Struct):
         store.coordinator_password = coordinator.access.password = _secret()
         for host, key in self.machine_keys.items():
             self.machine_keys[host] = keys.key_for(store.access, keys.machine_named_in(key))
-        if self.worker.access.password:
-            self.worker.access = self.new_worker_access()
+        if own := keys.machine_named_in(self.worker.access.password):
+            self.worker.access.password = keys.key_for(store.access, own)
         if self.has_its_own_authority:
             self.issue_certificates(Authority.new())
 
@@ -225,9 +222,13 @@ class Farm(Struct):
         for host, key in self.machine_keys.items():
             (folder / MACHINES_FOLDER).mkdir(mode=0o700, exist_ok=True)
             write_private(folder / MACHINES_FOLDER / f"{host}.key", f"{key}\n".encode())
+        # Every workers' machine gets worker.json, so the key of this one lies beside it.
+        if own_key := self.worker.access.password:
+            write_private(folder / keys.KEY_FILE, f"{own_key}\n".encode())
+        keyless = structs.replace(self.worker.access, password="")
         # The stores' file goes last, since its presence says that the folder is complete.
         roles = {
-            WORKER_FILE: self.worker,
+            WORKER_FILE: structs.replace(self.worker, access=keyless),
             COORDINATOR_FILE: self.coordinator,
             STORE_FILE: self.store,
         }
@@ -304,13 +305,16 @@ def new_farm(
 
 def load_farm(folder: Path) -> Farm:
     key_path = folder / AUTHORITY_KEY_FILE
-    return Farm(
+    farm = Farm(
         config.load_config(folder / STORE_FILE, config.StoreConfig),
         config.load_config(folder / COORDINATOR_FILE, config.CoordinatorConfig),
         config.load_config(folder / WORKER_FILE, config.WorkerConfig),
         key_path.read_text() if key_path.exists() else None,
         {path.stem: path.read_text().strip() for path in folder.glob(f"{MACHINES_FOLDER}/*.key")},
     )
+    if (folder / keys.KEY_FILE).exists():
+        farm.worker.access = keys.load_worker_config(folder / WORKER_FILE).access
+    return farm
 
 
 def _require_a_machine_each(new: Iterable[config.StoreAddress], stores: store_list.Stores) -> None:

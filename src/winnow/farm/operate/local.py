@@ -1,15 +1,15 @@
 """A whole farm on one machine, in one folder, as `winnow up` runs it.
 
-config/        the files that `winnow configure` would make
+config/        the files that `winnow configure` would make, and this machine's machine.key
+config/host    the name by which other machines reach this one, if the farm is shared
 nodes/NAME/    each node's disk
 logs/NAME.log  each node's output
 nodes.json     the process of each node
-host           the name by which other machines reach this one, if the farm is shared
+moves/NAME     the successor that `winnow grow` has given to this machine's store
 """
 
 import contextlib
 import fcntl
-import json
 import os
 import secrets
 import signal
@@ -19,7 +19,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -27,8 +27,10 @@ from msgspec import Struct
 from winnow.farm.config import BucketConfig, Token
 from winnow.farm.operate import configure
 from winnow.farm.operate.configure import Farm
+from winnow.farm.operate.environments import environment_of
 from winnow.farm.runtime import ports
 from winnow.farm.runtime.service import write_private
+from winnow.farm.storage.machines.keys import KEY_FILE
 from winnow.farm.worker.sandbox import sandbox_for
 from winnow.trace.errors import BadInputError
 
@@ -36,6 +38,7 @@ Role = Literal["store", "coordinator", "worker"]
 
 STOP_S = 15.0
 
+_HOST_FILE = "host"
 _MODULES = {"store": "storage.ledger", "coordinator": "coordinator", "worker": "worker"}
 # A node waits for a line on its input, which it gets once its process is on the list. If we are
 # killed before that, it exits. So no node ever runs that `winnow down` does not know of.
@@ -122,9 +125,27 @@ class LocalFarm:
 
     @property
     def host(self) -> str | None:
-        with contextlib.suppress(FileNotFoundError):
-            return (self.folder / "host").read_text()
+        for folder in (self.config_folder, self.folder):  # the second is where 8211b88c kept it
+            with contextlib.suppress(FileNotFoundError):
+                return (folder / _HOST_FILE).read_text()
         return None
+
+    def complete_the_config(self, named_host: str | None) -> None:
+        """Brings the folder of an earlier release, or a kept copy of its config/, up to date.
+
+        A shared farm's first coordinator is on its server, which shows whether `named_host` is.
+        """
+        with self._locked():
+            farm, host = self.config(), self.host
+            if farm.store.access.authority and named_host == farm.coordinator.coordinators[0].host:
+                host = host or named_host
+            if host is not None and not (self.config_folder / _HOST_FILE).exists():
+                write_private(self.config_folder / _HOST_FILE, host.encode())
+            if not (self.config_folder / KEY_FILE).exists():
+                key = farm.worker.access.password or farm.new_worker_access().password
+                write_private(self.config_folder / KEY_FILE, key.encode())
+            if (written := self._settings(configure.WORKER_FILE)["access"])["password"]:
+                self._change(configure.WORKER_FILE, access=written | {"password": ""})
 
     @contextlib.contextmanager
     def changing_the_config(self) -> Iterator[Farm]:
@@ -179,7 +200,8 @@ class LocalFarm:
             if self.nodes():  # otherwise its making was only interrupted
                 configure.require_no_secrets(self.config_folder)
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
-            (self.folder / "host").unlink(missing_ok=True)
+            for folder in (self.config_folder, self.folder):
+                (folder / _HOST_FILE).unlink(missing_ok=True)
             if address is None:
                 port = ports.claim_block(self.config_folder, self._starting)
                 hosts = (configure.LOOPBACK,)
@@ -188,7 +210,7 @@ class LocalFarm:
                 farm.worker.sandbox, farm.worker.may_install = "if-possible", True
             else:
                 farm = _shared_farm(address, stores, coordinators)
-                write_private(self.folder / "host", address.host.encode())
+                write_private(self.config_folder / _HOST_FILE, address.host.encode())
             farm.coordinator.trust_one_machine = True
             farm.worker.access = farm.new_worker_access()
             farm.worker.hide = (str(self.folder),)
@@ -220,9 +242,11 @@ class LocalFarm:
             return bool(warning)
 
     def _change(self, file: str, **settings: object) -> None:
-        path = self.config_folder / file
-        changed = msgspec.json.encode(json.loads(path.read_bytes()) | settings)
-        write_private(path, msgspec.json.format(changed) + b"\n")
+        changed = msgspec.json.encode(self._settings(file) | settings)
+        write_private(self.config_folder / file, msgspec.json.format(changed) + b"\n")
+
+    def _settings(self, file: str) -> dict[str, Any]:
+        return msgspec.json.decode((self.config_folder / file).read_bytes(), type=dict[str, Any])
 
     def folder_of(self, name: str) -> Path:
         return self.folder / "nodes" / name
@@ -285,11 +309,11 @@ class LocalFarm:
             self._stop(unwanted)
             self._save([node for node in self.nodes() if node not in unwanted])
 
-    def stop(self) -> None:
-        """Stops every node. The stores go last, so that the others can save what they hold."""
+    def stop(self, only: Sequence[Node] | None = None) -> None:
+        """Stops these nodes, or all. The stores go last, so that the others can save their work."""
         with self._locked():
             self._starting.close()
-            nodes = self.nodes()
+            nodes = self.nodes() if only is None else only
             for role in ("worker", "coordinator", "store"):
                 self._stop([node for node in nodes if node.role == role])
 
@@ -314,8 +338,6 @@ class LocalFarm:
             *("--config", str(self.config_folder / f"{node.role}.json")),
             *("--name", node.name, "--dir", str(folder)),
         ]
-        # A controller could read its worker's environment, so the user's token is left out.
-        environment = {key: value for key, value in os.environ.items() if key != "WINNOW_TOKEN"}
         with log_path.open("ab") as log:
             child = subprocess.Popen(
                 command,
@@ -323,7 +345,7 @@ class LocalFarm:
                 stdout=log,
                 stderr=log,
                 cwd="/",
-                env=environment,
+                env=environment_of(node.role, os.environ),
                 start_new_session=True,
             )
         self._children.append(child)

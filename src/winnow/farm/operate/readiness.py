@@ -10,9 +10,10 @@ from collections.abc import Mapping, Sequence
 import httpx
 from msgspec.structs import replace
 
-from winnow.farm.config import Access
+from winnow.farm.config import Access, BucketConfig, Identity
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.storage.access.calls import OTHER_RELEASE, Caller, Report
+from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.access.monitor import lack_of_room
 from winnow.trace.errors import BadInputError
@@ -96,6 +97,28 @@ async def require_no_other_release(farm: LocalFarm) -> None:
         )
 
 
+async def renew_the_buckets_keys(farm: LocalFarm, given: BucketConfig) -> bool:
+    """Puts the keys of `given` in store.json, if they are new and the bucket accepts them.
+
+    It then stops the stores, for `bring_up` to start them with those. Returns whether it did.
+    """
+    from winnow.farm.storage.blobs.bucket import BlobBucket  # its library takes 16 MB
+
+    store = farm.config().store
+    assert store.bucket is not None
+    renewed = replace(store.bucket, access_key=given.access_key, secret_key=given.secret_key)
+    if not given.access_key or renewed == store.bucket:
+        return False
+    try:
+        await BlobBucket(renewed, store.access.farm_id).stock(revisions=False)
+    except UnavailableError:
+        return False
+    farm.stop([node for node in farm.nodes() if node.role == "store"])
+    with farm.changing_the_config() as config:
+        config.store.bucket = renewed
+    return True
+
+
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
     """Starts these nodes, and returns once the farm can be used. Raises NotReadyError otherwise.
 
@@ -103,7 +126,7 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
     """
     config = farm.config()
     access = config.coordinator.access
-    trust = ssl.create_default_context(cadata=access.authority) if access.authority else False
+    trust = _trusting(config.coordinator.identity, access.authority)
     first_pids = {node.name: node.pid for node in farm.nodes()}
     ledger_s = farm.ledger_size_bytes() / SLOWEST_LEDGER_BYTES_PER_S
     farm.start(wanted)
@@ -149,6 +172,18 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
                 late |= {node.name: "paused" for node in nodes if node.paused}
                 reasons = (f"{name}: {reason}" for name, reason in late.items())
                 raise NotReadyError("\n  ".join(["the farm is not ready:", *reasons]))
+
+
+def _trusting(identity: Identity | None, authority: str | None) -> ssl.SSLContext:
+    """The coordinators' certificate may be the operator's own, from an authority that is unknown
+    here, and for names that only users call. One that is running may still have the farm's.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    for certificates in filter(None, (identity and identity.certificate, authority)):
+        context.load_verify_locations(cadata=certificates)
+    return context
 
 
 def _restart_or_give_up(farm: LocalFarm, dead: Sequence[Node], first_pids: dict[str, int]) -> None:

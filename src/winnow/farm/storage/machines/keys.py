@@ -141,10 +141,15 @@ def machine_proved_by(access: Access, key: str) -> str | None:
 
 
 def load_worker_config(path: Path) -> WorkerConfig:
-    """Reads the configuration that all workers share, and this machine's key from beside it."""
+    """Reads the configuration that all workers share, and this machine's key from beside it.
+
+    A key in the configuration itself counts only if the machine has none of its own.
+    """
     config, key_path = load_config(path, WorkerConfig), path.with_name(KEY_FILE)
+    key = config.access.password
     try:
-        key = config.access.password or key_path.read_text(errors="replace").strip()
+        if not key or key_path.exists():
+            key = key_path.read_text(errors="replace").strip()
     except OSError as error:
         raise BadInputError(
             f"{key_path}: {error.strerror} (`winnow configure --workers HOST` makes a key for each"
