@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+import trustme
 import zstandard
 
 from winnow.builds import archive, bundles
@@ -281,6 +282,33 @@ def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
         carried += zstandard.open(bundles.archive_of(bundle)).read()
     assert b"kept" in carried and b"token" not in carried
     assert {*target.judge_files} <= {each.path for each in target.files}
+
+
+@pytest.mark.parametrize(
+    ("name", "keys"),
+    [
+        (".env", 'files = ["."]'),
+        (".env", 'prepare = ["cat", "{here}/.env"]'),
+        ("deploy.pem", 'prepare = ["cat", "{here}/deploy.pem"]'),
+    ],
+)
+def test_a_secret_goes_into_a_trace_only_if_files_names_it(
+    tmp_path: Path, name: str, keys: str
+) -> None:
+    trustme.CA().private_key_pem.write_to_path(tmp_path / name)
+    (tmp_path / "target.toml").write_text(f'command = ["true"]\n{keys}')
+    with pytest.raises(BadInputError, match=f'"{name}" looks like a secret'):
+        load_target(tmp_path)
+    (tmp_path / "target.toml").write_text(f'command = ["true"]\nfiles = ["./{name}"]')
+    assert [each.path for each in load_target(tmp_path).files] == [name]
+
+
+def test_the_keys_of_a_tls_table_need_not_be_listed(tmp_path: Path) -> None:
+    own = trustme.CA().issue_cert("node").private_key_and_cert_chain_pem
+    own.write_to_path(tmp_path / "node.pem")
+    table = '[openflow]\ntls = { cert = "{here}/node.pem", key = "{here}/node.pem" }'
+    (tmp_path / "target.toml").write_text(f'command = ["cat", "{{here}}/node.pem"]\n{table}')
+    assert [each.path for each in load_target(tmp_path).files] == ["node.pem"]
 
 
 def test_a_bare_repository_that_is_no_clone_is_kept_as_the_programs_data(tmp_path: Path) -> None:

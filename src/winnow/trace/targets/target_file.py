@@ -13,6 +13,7 @@ from msgspec import UNSET, Struct, UnsetType, field, structs
 from winnow.builds.archive import GIT, is_gits
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
+from winnow.builds.secret_files import is_a_private_key, is_named_as_a_secret
 from winnow.builds.working_trees import working_tree_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
@@ -269,13 +270,30 @@ def _target_of(document: _Document, path: Path) -> Target:
         bundle=_packed(folder / document.bundle, folder) if document.bundle else None,
     )
     check_target(target)
-    paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
     of_judge = {*_listed_files(document.judge.files, folder, ("judge",))}
-    paths.update(_mentioned_files(target, folder), of_judge)
+    paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
+    paths.update(of_judge)
     paths.update(_listed_files(tuple(mounted_files(target, folder)), folder))
-    kept = sorted(path for path in paths if not is_gits(path, folder))
+    unlisted = {*_mentioned_files(target, folder)} - paths
+    kept = sorted(path for path in paths | unlisted if not is_gits(path, folder))
     judge_files = tuple(each.relative_to(folder).as_posix() for each in kept if each in of_judge)
-    return structs.replace(target, files=_pack(kept, folder), judge_files=judge_files)
+    target = structs.replace(target, files=_pack(kept, folder), judge_files=judge_files)
+    _check_secrets(target, document.files, {it.relative_to(folder).as_posix() for it in unlisted})
+    return target
+
+
+def _check_secrets(target: Target, globs: tuple[str, ...], unlisted: set[str]) -> None:
+    """No secret gets into a trace by the way: through a wide glob, or since a command names it."""
+    of_tls = (text for keys, text in texts_with_placeholders(target) if "tls" in keys)
+    chosen = {PurePosixPath(each).as_posix() for each in globs}.union(*map(files_named_in, of_tls))
+    for file in target.files:
+        is_stray_key = file.path in unlisted and is_a_private_key(file.content)
+        if (is_stray_key or is_named_as_a_secret(file.path)) and file.path not in chosen:
+            raise FlawError(
+                ("files",),
+                f'"{file.path}" looks like a secret, and whoever gets a trace could read it (leave '
+                "it out, or, if it is only for tests, add just that name to `files`)",
+            )
 
 
 def _process_of(
