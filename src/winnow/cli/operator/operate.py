@@ -92,7 +92,7 @@ def up(
     address = None if host is None else SharedAddress(host_in(host), listen, port or FIRST_PORT)
     new_bucket = bucket_config(bucket, bucket_endpoint) if bucket else None
     farm.create_if_new(bucket=new_bucket, address=address)
-    farm.complete_the_config(address and address.host)
+    farm.complete_the_config(address.host if address else None)
     serving = farm.config().coordinator
     if address and (
         address.host != farm.host

@@ -28,18 +28,19 @@ _OF_ROLE = {
 def environment_of(role: str, operators: Mapping[str, str]) -> dict[str, str]:
     """A library that the operator preloads, such as an allocator, gets its own settings too."""
     patterns = (*_OF_EVERY_NODE, *_OF_ROLE[role])
-    libraries = _contents_of(operators.get("LD_PRELOAD", ""))
+    of_libraries = _names_in(operators.get("LD_PRELOAD", ""))
     return {
         name: value
         for name, value in operators.items()
         if any(fnmatchcase(name.upper(), pattern) for pattern in patterns)
-        or b"\0%s\0" % os.fsencode(name) in libraries
+        or os.fsencode(name) in of_libraries
     }
 
 
-def _contents_of(preloaded: str) -> bytes:
-    contents = b""
-    for path in re.findall("[^: ]+", preloaded):
+def _names_in(libraries: str) -> set[bytes]:
+    """The strings in these libraries that could be the names of variables."""
+    names: set[bytes] = set()
+    for path in re.findall("[^: ]+", libraries):
         with contextlib.suppress(OSError):
-            contents += Path(path).read_bytes()
-    return contents
+            names.update(re.findall(rb"\b(\w+)\0", Path(path).read_bytes()))
+    return names

@@ -181,7 +181,7 @@ def _trusting(identity: Identity | None, authority: str | None) -> ssl.SSLContex
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-    for certificates in filter(None, (identity and identity.certificate, authority)):
+    for certificates in filter(None, (identity.certificate if identity else None, authority)):
         context.load_verify_locations(cadata=certificates)
     return context
 
