@@ -22,7 +22,7 @@ RETRY_S = 0.5
 _START_BYTES = 8
 
 
-class _Record(Struct, frozen=True):
+class _InventoryRecord(Struct, frozen=True):
     taken_back_unix_s: float  # of the ledger that it was made for
     blob: str | None  # None if the stores were empty
 
@@ -56,9 +56,9 @@ async def see_to_the_inventory(storage: ReplicatedStorage) -> None:
         await asyncio.sleep(RETRY_S)
 
 
-async def _read_record(storage: ReplicatedStorage) -> tuple[_Record | None, int]:
+async def _read_record(storage: ReplicatedStorage) -> tuple[_InventoryRecord | None, int]:
     page = await storage.ledger.read(LOG)
-    record = msgspec.json.decode(page.entries[-1], type=_Record) if page.appends else None
+    record = msgspec.json.decode(page.entries[-1], type=_InventoryRecord) if page.appends else None
     is_current = record and record.taken_back_unix_s == storage.ledger.taken_back_unix_s()
     return record if is_current else None, page.version
 
@@ -68,7 +68,7 @@ async def _make(storage: ReplicatedStorage, version: int) -> bytes:
     async for blob in storage.blobs.list():
         starts += _start_of(blob)
     saved = await storage.blobs.put(bytes(starts)) if starts else None
-    entry = msgspec.json.encode(_Record(storage.ledger.taken_back_unix_s(), saved))
+    entry = msgspec.json.encode(_InventoryRecord(storage.ledger.taken_back_unix_s(), saved))
     await storage.ledger.append(LOG, [entry], version, keep_up_to=EMPTY)
     return bytes(starts)
 
