@@ -122,6 +122,12 @@ def test_a_failure_that_comes_back_without_steering_fails_the_build(tmp_path: Pa
     assert summary.outcome.reason is Reason.VIOLATION
 
 
+def test_another_failure_without_steering_fails_the_build_too_and_is_told(tmp_path: Path) -> None:
+    build = dying(tmp_path, f"{ONLY_IF_STEERED} or os._exit(7)")
+    summary = fuzzed(build, tmp_path / "run.trace", LOCAL)
+    assert summary.outcome.reason is Reason.VIOLATION and "status 7" in summary.warnings[0]
+
+
 def test_a_worker_leaves_the_doubt_about_a_steered_failure_to_its_search(tmp_path: Path) -> None:
     summary = fuzzed(dying(tmp_path, "True"), tmp_path / "run.trace", ON_A_WORKER)
     assert summary.violation and doubt_about(summary) == STEERING_TROUBLE.detail

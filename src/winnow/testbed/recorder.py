@@ -27,6 +27,7 @@ from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed, steering_seed_in, without_steering
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
+from winnow.trace.words import describe_violation
 
 Scenario = Iterable[Line] | Callable[[Testbed], Iterable[Line]]
 
@@ -71,12 +72,13 @@ def record(
     if not (is_in_doubt and (options.settles_doubt or (is_by_skipping and is_a_scenario))):
         return summary
     trusted = _in_real_time(options) if is_by_skipping else options
-    if _comes_back(summary, header, played, trusted, _RUNS_TO_SETTLE_DOUBT):
+    runs = _runs_again(header, played, trusted, _RUNS_TO_SETTLE_DOUBT)
+    if any(_ends_alike(summary, each) and _was_left_alone(each) for each in runs):
         return _cleared_of_doubt(summary, out)
     if is_by_skipping and is_a_scenario and can_be_replaced(out):
         # A race may stay away on either clock. A failure that skipping causes never does on that.
-        tries = (_again(summary, header, played, options) for _ in range(_RUNS_TO_SETTLE_DOUBT))
-        if all(tries):
+        tries = (_again(header, played, options) for _ in range(_RUNS_TO_SETTLE_DOUBT))
+        if all(_ends_alike(summary, each) for each in tries):
             return _record(header, lines, out, _in_real_time(options), on_verdict)[0]
     return summary
 
@@ -89,7 +91,7 @@ def _record_steered(
     on_verdict: Callable[[Summary], None],
 ) -> Summary:
     """Makes a steered fuzzing run. Whatever goes wrong in it is told, but it keeps its doubt, and
-    so blames no build, unless the same goes wrong without steering.
+    so blames no build, unless its inputs fail without steering too.
     """
     unsteered = replace(header, seeds=without_steering(header.seeds))
     try:
@@ -101,9 +103,18 @@ def _record_steered(
     # A farm leaves a violation to its search, and nothing can search for a hang.
     is_a_finding = options.keeps_unfinished and summary.outcome.reason in _HANGS
     is_to_settle = options.settles_doubt if summary.violation else is_a_finding
-    is_in_doubt = is_to_settle and summary.outcome.may_be_due_to_steering
-    if is_in_doubt and _comes_back(summary, unsteered, played, options, _RUNS_WITHOUT_STEERING):
-        return _cleared_of_doubt(summary, out)
+    if not (is_to_settle and summary.outcome.may_be_due_to_steering):
+        return summary
+    runs = _runs_again(unsteered, played, options, _RUNS_WITHOUT_STEERING)
+    for again in filter(_was_left_alone, runs):
+        if _ends_alike(summary, again):
+            return _cleared_of_doubt(summary, out)
+        # A race may do its harm elsewhere, and the build has failed all the same.
+        if summary.violation and again.violation:
+            other = (
+                f"without steering, its inputs led to this: {describe_violation(again.violation)}"
+            )
+            return _cleared_of_doubt(summary, out, (other,))
     return summary
 
 
@@ -125,39 +136,44 @@ def can_be_replaced(out: Path | None) -> bool:
     return out is None or out.is_file() or not out.exists()
 
 
-def _again(doubted: Summary, header: Header, lines: list[Line], options: Options) -> Summary | None:
-    """Gives the same inputs again, and returns the summary if the run ends in the same way."""
+def _runs_again(
+    header: Header, lines: list[Line], options: Options, runs: int
+) -> Iterator[Summary]:
+    """Gives the same inputs again and again, in real time once skipping has put a run in doubt."""
+    for _ in range(runs):
+        if again := _again(header, lines, options):
+            yield again
+            if again.trouble and again.trouble.reason is Reason.SKIPPED_TIME:
+                options = _in_real_time(options)
+
+
+def _again(header: Header, lines: list[Line], options: Options) -> Summary | None:
     with suppress(ControllerError):
-        again, _ = _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)
-        if doubted.violation is None:
-            return again if again.outcome.reason is doubted.outcome.reason else None
-        if again.violation and same_violation(doubted.violation, again.violation):
-            return again
+        return _record_on_a_true_clock(header, lines, None, options, lambda _summary: None)[0]
     return None
 
 
-def _comes_back(
-    doubted: Summary, header: Header, lines: list[Line], options: Options, runs: int
-) -> bool:
-    """Whether the same inputs lead to the same ending in a run that the machine leaves alone."""
-    for _ in range(runs):
-        if again := _again(doubted, header, lines, options):
-            trouble = again.outcome.trouble
-            # A large network makes Winnow lag at every start, however calm the machine is.
-            if not trouble or (trouble.reason is Reason.FROZEN and not again.frozen_s):
-                return True
-            if trouble.reason is Reason.SKIPPED_TIME:
-                options = _in_real_time(options)
-    return False
+def _ends_alike(doubted: Summary, again: Summary | None) -> bool:
+    if again and doubted.violation:
+        return bool(again.violation and same_violation(doubted.violation, again.violation))
+    return again is not None and again.outcome.reason is doubted.outcome.reason
 
 
-def _cleared_of_doubt(summary: Summary, out: Path | None) -> Summary:
+def _was_left_alone(run: Summary) -> bool:
+    """A large network makes Winnow lag at every start, however calm the machine is."""
+    trouble = run.outcome.trouble
+    return not trouble or (trouble.reason is Reason.FROZEN and not run.frozen_s)
+
+
+def _cleared_of_doubt(
+    summary: Summary, out: Path | None, warnings: tuple[str, ...] = ()
+) -> Summary:
     """Takes the doubt out of a summary, and out of its trace."""
 
     def cleared(doubted: Summary) -> Summary:
         if doubted.obstacle and not doubted.violation:
             return replace(doubted, obstacle=replace(doubted.obstacle, trouble=None))
-        return replace(doubted, trouble=None)
+        return replace(doubted, trouble=None, warnings=(*warnings, *doubted.warnings))
 
     if out and out.is_file():
         trace = parse_trace(out.read_bytes())
