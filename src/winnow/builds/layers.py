@@ -5,6 +5,7 @@ or what an `install` command has made. Beside the folder NAME lie:
     NAME.hashes     the hash of each file, link and folder
     NAME.checked    how the folder looked when it last matched those, and when to read it again
     NAME.mended     touched whenever it is repaired, so that the runs under way learn of that
+    NAME.wrong      touched whenever a file is missing or has other bytes, and not merely unreadable
     NAME.damaged/   the files that were replaced, in case somebody had changed them on purpose
 
 A layer is checked in two ways. Any program that changes a file also changes its ctime, so a look at
@@ -42,7 +43,7 @@ _READING_IN_RESERVE_S = 60.0
 Reading = Literal["never", "if-due", "urgent"]
 _MOST_OVERDRAWN_S = {"never": -1.0, "if-due": 0.0, "urgent": _READING_IN_RESERVE_S}
 _CHUNK_BYTES = 2**16
-_FOLDER = "folder"  # in place of a hash
+_FOLDER, _MISSING, _UNREADABLE = "folder", "missing", "unreadable"  # in place of a hash
 
 
 class _Checked(msgspec.Struct, frozen=True):
@@ -134,9 +135,19 @@ class Layer:
         finally:
             self.folder.with_suffix(".mended").touch()
 
-    def last_changed_ns(self) -> int | None:
+    def note_as_wrong(self) -> None:
         with suppress(OSError):
-            return self.folder.with_suffix(".mended").stat().st_mtime_ns
+            self.folder.with_suffix(".wrong").touch()
+
+    def last_changed_ns(self) -> int | None:
+        return self._last_touched_ns(".mended")
+
+    def last_wrong_ns(self) -> int | None:
+        return self._last_touched_ns(".wrong")
+
+    def _last_touched_ns(self, suffix: str) -> int | None:
+        with suppress(OSError):
+            return self.folder.with_suffix(suffix).stat().st_mtime_ns
         return None
 
     def _differing(self) -> Iterator[Path]:
@@ -147,7 +158,9 @@ class Layer:
                     return
                 whole.update(line.encode())
                 name, hashed = map(str, json.loads(line))
-                if _hash_of(f"{self.folder}/{name}") != hashed:
+                if (found := _hash_of(f"{self.folder}/{name}")) != hashed:
+                    if _UNREADABLE not in (found, hashed):
+                        self.note_as_wrong()
                     yield self.folder / name
         raise ValueError("the list of hashes is cut short")
 
@@ -209,7 +222,7 @@ def _real_folder(top: Path, relative: Path) -> Iterator[int]:
 
 def _hash_of(path: str) -> str:
     """It uses no `Path`, which would take longer than reading most files does."""
-    with suppress(OSError):
+    try:
         mode = os.lstat(path).st_mode
         if stat.S_ISDIR(mode):
             return _FOLDER
@@ -221,4 +234,8 @@ def _hash_of(path: str) -> str:
                 while chunk := stream.read(_CHUNK_BYTES):
                     content.update(chunk)
             return f"{'executable ' if mode & stat.S_IXUSR else ''}{content.hexdigest()}"
-    return "unreadable"
+    except (FileNotFoundError, NotADirectoryError):
+        return _MISSING
+    except OSError:
+        return _UNREADABLE
+    return "another kind of file"

@@ -61,7 +61,8 @@ class Tree:
                 each.layer, reading, each.is_made, partial(each.make_correct, supplies.run_install)
             )
         changed_ns = {layer: layer.last_changed_ns() for layer in self.layers}
-        return ProvidedTree(self, changed_ns, time.time_ns() - _TICK_NS)
+        wrong_ns = {layer: layer.last_wrong_ns() for layer in self.layers}
+        return ProvidedTree(self, changed_ns, wrong_ns, time.time_ns() - _TICK_NS)
 
 
 def _provide(
@@ -73,6 +74,8 @@ def _provide(
         if damaged == [] or not (damaged or os.access(layer.folder.parent, os.W_OK)):
             return
     with layer.lock():
+        if not is_there():
+            layer.note_as_wrong()
         if not is_there() or layer.damaged_files("never") != []:  # another may have done it
             make_correct()
             layer.damaged_files("never")  # notes the statuses, so that no run need read it
@@ -83,7 +86,13 @@ class ProvidedTree(NamedTuple):
 
     tree: Tree
     changed_ns: dict[Layer, int | None]
+    wrong_ns: dict[Layer, int | None]
     at_unix_ns: int
+
+    @property
+    def was_found_wrong(self) -> bool:
+        """Whether its `damage` is proven. Otherwise the disk may only have failed to read it."""
+        return any(layer.last_wrong_ns() != then for layer, then in self.wrong_ns.items())
 
     def damage(self, supplies: Supplies, reading: Reading, *, was_private: bool) -> str:
         """Says why a run since then was not of the build that its trace names, or gives "".

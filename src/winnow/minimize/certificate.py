@@ -24,6 +24,8 @@ from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, Nu
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.replay.elsewhere import Diagnosing, ends_as_recorded
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
+from winnow.trace.abridging import ABRIDGED, KEPT_BYTES, abridged
+from winnow.trace.blocks import MAX_FILE_BYTES, TraceTooLargeError
 from winnow.trace.crash_names import with_remarks
 from winnow.trace.crashes import possible_remarks, without_last_words
 from winnow.trace.errors import BadInputError
@@ -81,6 +83,26 @@ def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
 
 
 def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
+    """A result holds six logs or more, each of which may be as large as any trace. So if they do
+    not fit in one file, their long messages are cut short.
+    """
+    if 2 * sum(map(len, logs.values())) < MAX_FILE_BYTES:
+        return _assembled(certificate, logs)
+    for kept_bytes in KEPT_BYTES:
+        with suppress(TraceTooLargeError):
+            encode_trace((checked := _assembled(certificate, logs)).result)
+            return checked
+        logs = {number: _abridged_log(log, kept_bytes) for number, log in logs.items()}
+    return _assembled(certificate, logs)
+
+
+def _abridged_log(log: bytes, kept_bytes: int) -> bytes:
+    with suppress(BadInputError):  # whoever reads it next says what is wrong with it
+        return encode_trace(abridged(parse_trace(log), kept_bytes))
+    return log
+
+
+def _assembled(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     hits = [each for each in certificate.attempts if each.attempt.outcome == "reproduced"]
     # A hit in a later round may rest on the rounds before, so the earliest is shown.
     hits = [it for it in hits if it.attempt.rounds == min(each.attempt.rounds for each in hits)]
@@ -299,7 +321,9 @@ def audit_result(original: Cover, certificate: Certificate | None, data: bytes) 
         "it is the result of another trace",
     )
     for each in checked.certificate.attempts:
-        _audit_diagnosis(each.attempt, checked.logs[each.number])
+        # A diagnosis may rest on what was cut. It has been checked against the whole log.
+        if ABRIDGED not in (log := checked.logs[each.number]).summary.warnings:
+            _audit_diagnosis(each.attempt, log)
 
 
 def _audit_diagnosis(attempt: Attempt, log: Trace) -> None:

@@ -8,7 +8,7 @@ trace holds one failure and can be replayed from a cold start.
 import math
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -41,6 +41,7 @@ class Shift:
     knowledge: Knowledge  # what the night has learned so far. The shift adds to it
     is_one_run: bool = False  # if so, that run lasts until it has its events
     workers: int = 1  # that fuzz in this night
+    on_violation: Callable[[], None] | None = None  # see `Options`
     counts: ShiftCounts = field(default_factory=ShiftCounts)
     is_over: bool = False
     latest: Summary = field(init=False)  # of the run that has just ended
@@ -91,7 +92,9 @@ class Shift:
             is_first_burst = False
             return True  # however long the start-up took, since a run with no input shows nothing
 
-        options = Options(watches_out_grace=True, keeps_unfinished=True)
+        options = Options(
+            watches_out_grace=True, keeps_unfinished=True, on_violation=self.on_violation
+        )
         return fuzz(self.target, self.topology, seed, self.events, trace, options, goes_on, fuzzer)
 
 

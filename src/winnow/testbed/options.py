@@ -1,5 +1,6 @@
 """Options for running a target on this machine. They are not stored in the trace."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -69,6 +70,8 @@ class Options(Struct, frozen=True):
     # finding against the build. It is off so that a mistyped target replaces no earlier trace. A
     # worker turns it on. See journal/one-outcome.md.
     keeps_unfinished: bool = False
+    # Called as soon as a recording has met a violation, before its trace is completed.
+    on_violation: Callable[[], None] | None = None
     # Whether some line orders the timers, or a seed steers the run. The controller is then traced,
     # even in real time.
     orders_timers: bool = False

@@ -16,6 +16,7 @@ from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
+from winnow.testbed.run import Run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Header, Summary
 from winnow.trace.file import encode_trace, parse_trace
@@ -216,14 +217,18 @@ def _record(
             raise
         if may_begin_anew and run.testbed.clock.has_misled:
             raise SkippedTooSoonError
+        _tell_of_any_violation(run, out, options)
         if not run.is_over:
             player, opening = Player(run, gate, names), header.opening or SETTLE
             source = lines(run.testbed) if callable(lines) else lines
             cues = _cues(source, played)
-            if opening.repeat or opening.variant:
-                player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
-            else:
-                player.play(cues)
+            try:
+                if opening.repeat or opening.variant:
+                    player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
+                else:
+                    player.play(cues)
+            finally:
+                _tell_of_any_violation(run, out, options)
             if isinstance(source, Generator):
                 source.close()  # now, while it can still read the last records
         # A fuzzer that has begun has learned from the run, and cannot start again.
@@ -232,6 +237,11 @@ def _record(
         run.require_true_clocks(" (use --real-time)")
         run.coverage.needs_input = not (header.opening or (isinstance(lines, list) and lines))
         return run.finish(on_verdict=on_verdict), played
+
+
+def _tell_of_any_violation(run: Run, out: Path | None, options: Options) -> None:
+    if out and options.on_violation and run.is_over:
+        options.on_violation()
 
 
 def _cues(lines: Iterable[Line], played: list[Line]) -> Iterator[Cue]:

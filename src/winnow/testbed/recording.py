@@ -3,13 +3,15 @@
 from collections import deque
 
 from winnow.testbed.errors import FloodError
+from winnow.trace.abridging import ABRIDGED, KEPT_BYTES, abridged_record
 from winnow.trace.blocks import TraceTooLargeError
-from winnow.trace.events import Record
+from winnow.trace.events import Message, Record
 from winnow.trace.file import TraceWriter
 from winnow.trace.output import LONGEST_LINE, MOST_LINES, OutputLine
 
 _BATCH_RECORDS, _BATCH_BYTES = 4096, 4 << 20
 _NEARLY_FULL = 0.75  # the rest is for the last group of inputs, and for a replay that says more
+_FULL = 0.85  # the rest is for the starts of messages, the summary and the attachments
 _MAX_RECORDS_IN_ONE_STEP = 1_000_000
 _MAX_BYTES_IN_ONE_STEP = 128 << 20
 _MAX_WARNINGS = 100
@@ -94,9 +96,21 @@ class Recording:
         self._unwritten_bytes = 0
         try:
             if self._writer and batch:
-                self._writer.append(batch)
+                self._append(self._writer, batch)
         except (OSError, TraceTooLargeError) as error:
             self._writer, self.loss = None, error  # the run can still come to its verdict
+
+    def _append(self, writer: TraceWriter, batch: list[Record]) -> None:
+        """One burst may say more than there is room for, and it may be the one that fails."""
+        size_bytes = sum(len(each.data) for each in batch if type(each) is Message)
+        if writer.share_used(0, size_bytes) < _FULL:
+            writer.append(batch)
+            return
+        for record in batch:
+            if writer.share_used(0, 0) >= _FULL:
+                self.warnings[ABRIDGED] = None
+                record = abridged_record(record, KEPT_BYTES[1])
+            writer.append([record])
 
     def warn(self, warning: str) -> None:
         if len(self.warnings) < _MAX_WARNINGS:

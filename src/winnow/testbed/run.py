@@ -38,6 +38,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.testbed.verdict.coverage import ENDED_UNJUDGED, RunCoverage
 from winnow.trace import crashes
+from winnow.trace.abridging import ABRIDGED
 from winnow.trace.blocks import TraceTooLargeError
 from winnow.trace.commands import never_worked
 from winnow.trace.events import Header, Input, Settle, Summary
@@ -417,7 +418,7 @@ class Run:
         doubt, why_unjudged = judge(self.facts())
         summary = replace(summary, trouble=doubt if summary.violation else None)
         summary = replace(summary, obstacle=why_unjudged)
-        if self._later_code:
+        if self._later_code or ABRIDGED in self.testbed.recording.warnings:
             summary = replace(summary, warnings=self.testbed.warnings)
         if summary.violation or summary.obstacle:
             self.require_undamaged_build()

@@ -95,11 +95,14 @@ class BlockWriter:
         )
 
     def write(self, kind: Kind, content: bytes) -> None:
-        packed = self._compressor.compress(content)
-        self._unpacked_bytes += len(content)
+        self.copy(Block(kind, memoryview(self._compressor.compress(content)), len(content)))
+
+    def copy(self, block: Block) -> None:
+        kind, packed, size_bytes = block
+        self._unpacked_bytes += size_bytes
         file_bytes = self._file_bytes + _BLOCK_HEAD.size + len(packed) + _CHECKSUM.size
         if (
-            len(content) > MAX_BLOCK_BYTES[kind]
+            size_bytes > MAX_BLOCK_BYTES[kind]
             or self._unpacked_bytes > MAX_UNPACKED_BYTES
             or file_bytes > MAX_FILE_BYTES
         ):
@@ -107,14 +110,14 @@ class BlockWriter:
                 f"the trace's {kind.name.lower()} would be too large for a trace file "
                 "(record a shorter run, or a smaller network)"
             )
-        self._put(_BLOCK_HEAD.pack(kind.value, len(packed), len(content)))
+        self._put(_BLOCK_HEAD.pack(kind.value, len(packed), size_bytes))
         self._put(packed)
         # The checksum itself is left out of the running sum. A CRC that takes in its own value
         # becomes a constant, and would then no longer depend on the earlier blocks.
         self._stream.write(_CHECKSUM.pack(self._checksum))
         self._file_bytes = file_bytes
 
-    def _put(self, data: bytes) -> None:
+    def _put(self, data: bytes | memoryview) -> None:
         self._stream.write(data)
         self._checksum = zlib.crc32(data, self._checksum)
         self._file_bytes += len(data)

@@ -129,6 +129,15 @@ def encode_trace(trace: Trace) -> bytes:
     return stream.getvalue()
 
 
+def with_summary(data: bytes, summary: Summary) -> bytes:
+    """The file of a trace that this release wrote, with another summary. It decodes no record."""
+    blocks = BlockWriter(stream := io.BytesIO())
+    for block in split_blocks(data)[:-1]:
+        blocks.copy(block)
+    blocks.write(Kind.SUMMARY, msgpack.encode(summary))
+    return stream.getvalue()
+
+
 def read_trace(path: Path) -> Trace:
     return parse_trace(read_trace_bytes(path), name=str(path))
 

@@ -21,7 +21,7 @@ from winnow.testbed.health.spinning import SpinWatch
 from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Strain
 from winnow.testbed.system.idleness import are_stopped
-from winnow.trace.file import read_trace
+from winnow.trace.file import parse_trace
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
@@ -46,7 +46,7 @@ def test_an_endless_loop_that_a_restart_has_ended_is_not_put_down_to_the_machine
     worker = child.Child(tmp_path)
     answer = worker._answer(child_requests.RunFuzzer(plan, 1, 600))
     assert answer.outcome.ending == "unknown" and not answer.file, answer.outcome
-    assert read_trace(worker._file).summary.outcome.reason is Reason.HANG
+    assert parse_trace(answer.trace or b"").summary.outcome.reason is Reason.HANG
 
 
 def test_an_endless_loop_that_outlasts_a_pause_is_not_put_down_to_the_machine(

@@ -293,3 +293,11 @@ def test_a_damaged_install_is_mended_before_any_task_of_a_worker_with_a_sandbox(
     asyncio.run(worker.provide(target))
     assert (folder / "program").read_text() != "aed"
     assert (folder / "link").readlink() == Path("/nowhere")
+
+
+def test_an_install_that_runs_out_of_room_is_the_workers_failure(sandbox: Sandbox) -> None:
+    installer = Installer(sandbox, MemoryStorage().blobs, may_install=True)
+    with pytest.raises(OSError, match="no room for the build"):
+        asyncio.run(installer.provide(installing("echo a line > /dev/full")))
+    with pytest.raises(ChildFailedError):
+        asyncio.run(installer.provide(installing("false")))

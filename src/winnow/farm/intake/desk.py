@@ -569,7 +569,7 @@ class Frontend:
 
         def change(job: Job) -> Job:
             counted = replace(job, replays=max(job.replays, replays)) if job.is_open else job
-            return counted.cancelled(by, self._farm_time())
+            return counted.cancelled(by, self._farm_time(), self._catalog.get(job.found_job or ""))
 
         return await self._catalog.update(found.job, change)
 

@@ -220,7 +220,10 @@ class CampaignRun(JobRun):
     def _keep_reported_runs(self) -> None:
         """The job then asks for a worker again, unless its one run has spoken against the build."""
         self._account.end_task()
-        if self._is_one_run and complaint_in(self._account.closed) and not self._accusers:
+        # A violation whose trace went with its worker may come again, and leave one.
+        runs = self._account.closed
+        may_fail_again = self._may_lack_a_control and Reason.UNCONFIRMED in runs.runs
+        if self._is_one_run and complaint_in(runs) and not (self._accusers or may_fail_again):
             self._answer = self._accusation
 
     def _give_up(self, why: str, last: Failed) -> None:

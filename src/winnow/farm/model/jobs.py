@@ -435,12 +435,18 @@ class Job(Struct, frozen=True, kw_only=True):
     def with_checks(self, **changes: Any) -> "Job":
         return self.with_night(checks=replace(self.checks, **changes)) if self.checks else self
 
-    def cancelled(self, by: str, now_unix_s: float) -> "Job":
-        """This job's record once a user has ended it. One that has ended stays as it is."""
+    def cancelled(self, by: str, now_unix_s: float, found: "Job | None" = None) -> "Job":
+        """This job's record once a user has ended it. One that has ended stays as it is.
+
+        `found` is the job that a campaign's `found_job` names.
+        """
         if not self.is_open:
             return self
         reason = f"cancelled by {by}"
-        return replace(self, state="cancelled", reason=reason, owner=None, ended_unix_s=now_unix_s)
+        ended = replace(self, state="cancelled", reason=reason, owner=None, ended_unix_s=now_unix_s)
+        if found:
+            ended = replace(ended, found_job=None).with_failure(found)
+        return replace(ended, reason=reason)
 
     def left_out(self, like: str | None, now_unix_s: float) -> "Job":
         """The record of this waiting failure once it has been ended without being minimized.

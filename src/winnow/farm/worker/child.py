@@ -5,6 +5,7 @@ It serves one job, and keeps that job's trace parsed from one replay to the next
 
 import faulthandler
 import gc
+import io
 import os
 import queue
 import signal
@@ -65,14 +66,22 @@ class Child:
         self._shift: Iterator[ChildAnswer] = iter(())
         self._is_abortable = False
         self._abort = threading.Event()
+        self._sink: BinaryIO = io.BytesIO()
 
     def serve(self, source: BinaryIO, sink: BinaryIO) -> None:
         signal.signal(signal.SIGUSR1, lambda *_: self._heed_abort())
         inbox: queue.SimpleQueue[ChildRequest] = queue.SimpleQueue()
         threading.Thread(target=self._listen, args=(source, inbox), daemon=True).start()
+        self._sink = sink
         while True:
-            sink.write(child_requests.frame(self._answer(inbox.get())))
-            sink.flush()
+            self._send(child_requests.frame(self._answer(inbox.get())))
+
+    def _send(self, data: bytes | bytearray) -> None:
+        self._sink.write(data)
+        self._sink.flush()
+
+    def _tell_of_a_violation(self) -> None:
+        self._send(child_requests.VIOLATION_NOTICE)
 
     def _listen(self, source: BinaryIO, inbox: "queue.SimpleQueue[ChildRequest]") -> None:
         decoder = msgspec.msgpack.Decoder(child_requests.AnyRequest)
@@ -96,13 +105,14 @@ class Child:
             raise _Aborted
 
     def _answer(self, request: ChildRequest) -> ChildAnswer:
-        self._file.unlink(missing_ok=True)
         try:
             return self._do(request)
         except _Aborted:
             return ChildAnswer()
         except BadInputError as error:
             return ChildAnswer(complaint=str(error))
+        finally:
+            self._file.unlink(missing_ok=True)  # the worker may need its room for the outbox
 
     def _do(self, request: ChildRequest) -> ChildAnswer:
         match request:
@@ -148,7 +158,10 @@ class Child:
         _expect_a_burst(0)
         plan, seed, events = request.plan, request.seed, request.events
         options = Options(
-            watches_out_grace=True, keeps_unfinished=True, stands_alone=not request.is_control
+            watches_out_grace=True,
+            keeps_unfinished=True,
+            stands_alone=not request.is_control,
+            on_violation=self._tell_of_a_violation,
         )
         try:
             summary = fuzz(
@@ -189,6 +202,7 @@ class Child:
             book.total.knowledge,
             request.is_one_run,
             book.workers,
+            self._tell_of_a_violation,
         )
         for trace in shift.work(campaign.seed, self._file, request.runs_made):
             is_wanted = trace is None and (request.is_one_run or not shift.latest.outcome.is_judged)

@@ -18,7 +18,13 @@ import msgspec
 from winnow.builds.store import locks_folder
 from winnow.farm.runtime.tasks import start_watched
 from winnow.farm.worker import child_requests
-from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
+from winnow.farm.worker.child_requests import (
+    LENGTH,
+    MAX_ANSWER_BYTES,
+    VIOLATION_NOTICE,
+    ChildAnswer,
+    ChildRequest,
+)
 from winnow.farm.worker.limits import exceeded_limit, holds_more_than, is_littered
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.memory import MemoryWatch
@@ -28,6 +34,8 @@ from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
+# A run that has failed gets this long to give its trace, though its task has been stopped.
+FAILURE_PATIENCE_S = 60.0
 MEASURE_EVERY_S = 0.25
 # Only one measurement in this many includes the controller's open files, since 400 switches make
 # for thousands of them.
@@ -87,6 +95,8 @@ class ChildHandle:
         self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path, installs: str
     ) -> None:
         self.is_alive = True
+        # The run of its latest request has met a violation, which no full disk explains.
+        self.has_seen_a_violation = False
         self.opened_s = time.monotonic()
         self._installs = installs
         self._layers = _inodes_of(sandbox.layers)
@@ -145,8 +155,31 @@ class ChildHandle:
         """Sends a request and gives the answer. A child that takes over `limit_s` is killed.
 
         If this is cancelled, it ends only once the child has stopped working on the request, or is
-        dead.
+        dead. But a failure cannot be made again. So a run that has met a violation still gives its
+        answer, and the cancellation then takes effect at the caller's next wait.
         """
+        self.has_seen_a_violation = False
+        asking, is_cancelled = asyncio.create_task(self._ask(request, limit_s)), False
+        while not asking.done():
+            try:
+                await asyncio.wait([asking])
+            except asyncio.CancelledError:
+                if not self.has_seen_a_violation:
+                    asking.cancel()
+                    with suppress(asyncio.CancelledError, Exception):
+                        await asking
+                    raise
+                if not is_cancelled:
+                    asyncio.get_running_loop().call_later(FAILURE_PATIENCE_S, asking.cancel)
+                is_cancelled = True
+        if is_cancelled and (caller := asyncio.current_task()):
+            caller.uncancel()
+            caller.cancel()
+            if asking.cancelled():
+                raise ChildFailedError(f"it was stopped after {FAILURE_PATIENCE_S:.0f} s")
+        return asking.result()
+
+    async def _ask(self, request: ChildRequest, limit_s: float) -> ChildAnswer:
         # A child is watched only from its first request on. A spare child might otherwise notice a
         # full disk before the child that filled it.
         self._watcher = self._watcher or start_watched(self._stop_if_harmful(self._sandbox))
@@ -159,7 +192,8 @@ class ChildHandle:
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
-            await self._look_at_the_disk()
+            if not self.has_seen_a_violation:
+                await self._look_at_the_disk()
         except asyncio.CancelledError:
             if isinstance(request, child_requests.RunAttempt) and not exchange.done():
                 await asyncio.sleep(0)  # lets the exchange send the request first
@@ -169,7 +203,8 @@ class ChildHandle:
                 exchange.cancel()
                 await self.close()
             raise
-        if exchange.done() and not exchange.exception() and not self._stopped_for:
+        is_wanted = self.has_seen_a_violation or not self._stopped_for
+        if exchange.done() and not exchange.exception() and is_wanted:
             return exchange.result()
         lacked_memory = exchange.done() and memory.has_run_out
         trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
@@ -235,7 +270,9 @@ class ChildHandle:
             await asyncio.sleep(MEASURE_EVERY_S)
             if self.pid is None:
                 break
-            await self._look_at_the_disk()
+            # What fills the disk after a violation is its trace, and that is about to be removed.
+            if self._is_idle or not self.has_seen_a_violation:
+                await self._look_at_the_disk()
             if self._is_idle and look % IDLE_EVERY and not self._stopped_for:
                 continue
             is_thorough = self._stopped_for is not None or look % THOROUGH_EVERY == 0
@@ -304,7 +341,12 @@ class ChildHandle:
         self._is_idle = False
         await self._find_first_process()
         self._write(request)
-        (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
+        is_a_run = isinstance(request, (*_FUZZING, child_requests.NextRun))
+        while (head := await self._process.stdout.readexactly(LENGTH.size)) == VIOLATION_NOTICE:
+            with suppress(OSError):
+                self._sandbox.require_room()
+                self.has_seen_a_violation |= is_a_run and not self._stopped_for
+        (size_bytes,) = LENGTH.unpack(head)
         if size_bytes > MAX_ANSWER_BYTES:
             raise ChildFailedError(f"an answer of {size_bytes} bytes")
         data = await self._process.stdout.readexactly(size_bytes)

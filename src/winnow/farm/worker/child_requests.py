@@ -24,6 +24,8 @@ from winnow.trace.slim import files_named_by
 from winnow.trace.targets.target import Target
 
 LENGTH = struct.Struct(">I")
+# The child sends this before its answer, as soon as a fuzzing run has met a violation.
+VIOLATION_NOTICE = LENGTH.pack(0)
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
 
 

@@ -38,6 +38,11 @@ class Children:
         return child.job if child and child.loaded and child.handle.is_alive else None
 
     @property
+    def has_seen_a_violation(self) -> bool:
+        """Whether the run of the latest request has, whatever has become of it since."""
+        return self._child is not None and self._child.handle.has_seen_a_violation
+
+    @property
     def pid(self) -> int | None:
         return self._child.handle.pid if self._child else None
 

@@ -83,7 +83,6 @@ class Controls:
         self, unknown: RunOutcome, plan: CampaignPlan, earlier: CampaignPlan | None
     ) -> Confirmation:
         """Returns if the `unknown` outcome of a run of `plan` stands. Raises if the run is lost."""
-        await self._installer.require_undamaged()
         trouble = await self.require_health()
         if not unknown.is_at_start or (earlier and await self._starts(earlier, in_place_of=plan)):
             return Confirmation(trouble)

@@ -3,12 +3,16 @@
 Each run is counted in `outcomes` as it ends, and the worker tells its coordinator of those counts
 in every call. So a worker that dies loses only the run that was under way. One that is told to stop
 answers with what it has.
+
+Once a run has met a violation, no error and no cancellation makes it clean or lost. Its trace is
+handed in if there is one, and otherwise it counts as unconfirmed, so that its job cannot pass. The
+one exception is proof that the machine had damaged its copy of the build.
 """
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -29,15 +33,15 @@ from winnow.farm.worker.child_requests import (
 from winnow.farm.worker.children import Children
 from winnow.farm.worker.control import CannotStartError, Controls
 from winnow.farm.worker.disk import BlobCache
-from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.installer import Installer, UnreadBuildError
 from winnow.farm.worker.limits import limit_named_in
 from winnow.farm.worker.outbox import Outbox
 from winnow.night.book import pack
 from winnow.night.counts import ShiftCounts
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import parse_cover
+from winnow.trace.file import parse_cover, with_summary
 from winnow.trace.hashing import blob_id
-from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome
+from winnow.trace.outcome import OutcomeTally, Reason, RunOutcome, Trouble
 
 # A task that is told to stop gets this long for each of the things that it has yet to hand in.
 HAND_IN_PATIENCE_S = 3.0
@@ -52,6 +56,10 @@ _FAULTS_OF_A_BUILD = {
     Reason.OVER_LIMIT,
 }
 _ERRORS = (OSError, StoreError, BadInputError, ChildFailedError)
+
+
+def _unconfirmed(why: str) -> RunOutcome:
+    return RunOutcome(Reason.UNCONFIRMED, f"a run met a violation, but {why}")
 
 
 async def _with_time_to_end(work: Coroutine[None, None, None]) -> None:
@@ -90,11 +98,15 @@ class Fuzzing:
         self._failure = ""  # the id of the latest failing trace
         self._handing_in: asyncio.Task[None] | None = None
         self._has_started = False  # a judged run has shown that the build can start here
+        self._awaits_a_run = False
         self._end_s = 0.0
 
     @property
     def outcomes(self) -> OutcomeTally:
-        return OutcomeTally.of(self._runs, self._failure if self._answer.is_undelivered else "")
+        runs = self._runs
+        if self._awaits_a_run and self._worker.children.has_seen_a_violation:
+            runs = [*runs, _unconfirmed("its worker was lost before it had the trace")]
+        return OutcomeTally.of(runs, self._failure if self._answer.is_undelivered else "")
 
     @property
     def _has_runs_to_tell(self) -> bool:
@@ -161,7 +173,7 @@ class Fuzzing:
         self._counts.append(ShiftCounts())
         while True:
             try:
-                ran = await children.ask(request, self._task.limit_s)
+                ran = await self._run_once(request)
             except ChildFailedError as error:
                 if error.outcome is None and not self._runs:
                     raise
@@ -176,6 +188,20 @@ class Fuzzing:
             if await children.is_littered():
                 return True
             request = NextRun()
+
+    async def _run_once(self, request: ChildRequest) -> ChildAnswer:
+        children, self._awaits_a_run = self._worker.children, True
+        try:
+            ran = await children.ask(request, self._task.limit_s)
+        except (ChildFailedError, OSError) as error:
+            if not children.has_seen_a_violation:
+                raise
+            return ChildAnswer(outcome=_unconfirmed(f"left no trace: {error}"))
+        finally:
+            self._awaits_a_run = False
+        if children.has_seen_a_violation and not ran.file:
+            return replace(ran, outcome=_unconfirmed(f"did not end well: {ran.outcome.detail}"))
+        return ran
 
     def _first_request(self, plan: CampaignPlan, book: bytes | None) -> ChildRequest:
         work, campaign = self._work, self._work.campaign
@@ -195,28 +221,37 @@ class Fuzzing:
         elif ran.outcome.ending == "violated":
             raise ChildFailedError("it gave no trace of its violation")
         elif ran.outcome.ending == "unknown":
-            await _with_time_to_end(self._put_to_the_control(ran, plan))
+            await _with_time_to_end(self._put_to_the_control(self._count(ran), ran, plan))
         else:
             controls = self._worker.controls
             self._runs.append(controls.in_view_of_failed_starts(plan.target, ran.outcome))
             if ran.outcome.ending == "clean" and self._work.is_one_run:
                 self._trace = ran.trace
 
-    async def _put_to_the_control(self, ran: ChildAnswer, plan: CampaignPlan) -> None:
-        """The run counts as unknown meanwhile, and stays so if this worker is stopped or lost."""
+    def _count(self, ran: ChildAnswer) -> RunOutcome:
+        """The run counts as unknown from now on, and stays so if this worker is stopped or lost."""
         unknown = replace(
             ran.outcome,
             detail=self._worker.children.with_advice(shortened(ran.outcome.detail)),
             is_at_start=ran.outcome.is_at_start and not self._has_started,
         )
         self._runs.append(unknown)
+        return unknown
+
+    async def _put_to_the_control(
+        self, unknown: RunOutcome, ran: ChildAnswer, plan: CampaignPlan
+    ) -> None:
         trace_before, self._trace = self._trace, self._trace or ran.trace
         try:
+            await self._worker.installer.require_undamaged()
+            if unknown.reason is Reason.UNCONFIRMED:  # which no control run could explain
+                return
             self._require_usual_limits_for(unknown)
             earlier = await self._earlier_build()
             trouble, failure = await self._worker.controls.confirm(unknown, plan, earlier)
         except (OSError, CannotStartError) as error:
-            self._runs[-1] = RunOutcome(Reason.CONTROL_FAILED, str(error))
+            if not isinstance(error, UnreadBuildError):
+                self._runs[-1] = RunOutcome(Reason.CONTROL_FAILED, str(error))
             raise
         # A control run cannot see trouble that has passed.
         if unknown.reason in _FAULTS_OF_A_BUILD and not (unknown.trouble or trouble):
@@ -247,37 +282,48 @@ class Fuzzing:
         self._runs.append(RunOutcome(Reason.VIOLATION))
         self._failure = blob_id(trace)
         self._answer = replace(self._answer, is_undelivered=True)
-        self._handing_in = asyncio.create_task(self._hand_in(trace))
+        installer = self._worker.installer.as_of_now()
+        self._handing_in = asyncio.create_task(self._hand_in(trace, installer))
         self._worker.outbox.expect(self._handing_in)
         await asyncio.shield(self._handing_in)
 
-    @contextmanager
-    def _withdrawn_at_an_error(self) -> Iterator[None]:
-        """For a check of the latest failure, which was none if that check fails."""
+    def _withdraw_the_failure(self, outcome: RunOutcome) -> None:
+        self._runs[-1] = outcome
+        self._answer = replace(self._answer, is_undelivered=False)
+        self._counts[-1] = ShiftCounts()  # or the night would wait for this failure
+
+    async def _hand_in(self, trace: bytes, installer: Installer) -> None:
         try:
-            yield
-        except _ERRORS as error:
-            self._runs[-1] = RunOutcome(Reason.TESTBED_FAILED, str(error))
-            self._answer = replace(self._answer, is_undelivered=False)
-            self._counts[-1] = ShiftCounts()  # or the night would wait for this failure
-            raise
-
-    async def _check_the_build(self) -> None:
-        with self._withdrawn_at_an_error():
-            await self._worker.installer.require_undamaged()
-
-    async def _hand_in(self, trace: bytes) -> None:
-        with self._withdrawn_at_an_error():
             summary = (await vet(parse_cover, trace)).summary
             if summary.violation is None:
                 raise ChildFailedError("its failing trace has no violation")
-        receipt = await self._worker.outbox.send(self._task.job, trace, self._check_the_build)
+        except _ERRORS as error:
+            self._withdraw_the_failure(_unconfirmed(f"its trace cannot be used: {error}"))
+            raise
+        invariant = shortened(summary.violation.invariant)
+
+        async def checked() -> bytes:
+            nonlocal summary
+            try:
+                await installer.require_undamaged()
+            except UnreadBuildError as error:  # replays on other machines will settle it
+                doubt = summary.trouble or Trouble(Reason.UNEXPLAINED, str(error))
+                summary = replace(summary, trouble=doubt)
+                doubted = await asyncio.to_thread(with_summary, trace, summary)
+                self._failure = blob_id(doubted)
+                return doubted
+            except OSError as error:
+                self._withdraw_the_failure(RunOutcome(Reason.TESTBED_FAILED, str(error)))
+                raise
+            return trace
+
+        receipt = await self._worker.outbox.send(self._task.job, trace, checked)
         self._answer = replace(self._answer, is_undelivered=receipt is None)
         if receipt and not self._answer.receipt:
             self._answer = replace(
                 self._answer,
                 receipt=receipt,
-                invariant=shortened(summary.violation.invariant),
+                invariant=invariant,
                 is_in_doubt=bool(doubt_about(summary)),
             )
 

@@ -1,7 +1,9 @@
 """Gets a target's build onto a worker's machine, since a replay has no network."""
 
 import asyncio
+import copy
 import dataclasses
+import errno
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +26,10 @@ from winnow.trace.targets.target import Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
 _PASSED_ON = ("PIP_", "UV_", "NPM_CONFIG_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_")
+
+
+class UnreadBuildError(OSError):
+    """Nothing shows whether a run had the right build. So it is not lost, but is in doubt."""
 
 
 class Installer:
@@ -59,21 +65,36 @@ class Installer:
                 f"{store.installs_folder()}, or set `may_install` in its configuration)"
             ) from error
         except StartError as error:
+            # Its files are gone by now, and so the disk may look as if it had room.
+            if os.strerror(errno.ENOSPC).lower() in str(error).lower():
+                raise OSError(
+                    errno.ENOSPC, f"its disk has no room for the build: {error}"
+                ) from error
             raise ChildFailedError(str(error)) from error
 
+    def as_of_now(self) -> "Installer":
+        """One that goes on checking the present build, though the worker may turn to another."""
+        return copy.copy(self)
+
     async def require_undamaged(self, reading: Reading = "urgent") -> None:
-        """Raises OSError if this machine has damaged the build since it was provided.
+        """Raises OSError if this machine has damaged the build since it was provided, and
+        UnreadBuildError if it may have.
 
         A run that has used it was not of the build that its trace names. Any worker of this machine
         may be the one that has noticed.
         """
-        if self._provided is None:
+        if (build := self._provided) is None:
             return
-        layers = self._provided.tree.layers
-        was_private = all(self._sandbox.protects(each.folder) for each in layers)
-        look = partial(self._provided.damage, self._supplies(), reading, was_private=was_private)
-        if damage := await asyncio.wrap_future(self._threads.submit(look)):
+        was_private = all(self._sandbox.protects(each.folder) for each in build.tree.layers)
+        look = partial(build.damage, self._supplies(), reading, was_private=was_private)
+        try:
+            damage = await asyncio.wrap_future(self._threads.submit(look))
+        except OSError as error:
+            damage = str(error)
+        if damage and build.was_found_wrong:
             raise OSError(damage)
+        if damage:
+            raise UnreadBuildError("its worker's disk failed to read the build")
 
     async def _provide(self, tree: Tree) -> ProvidedTree:
         """The work goes on if this is cancelled, so that the next task need not begin it again."""

@@ -7,6 +7,7 @@ traces that have gathered during one delivery share the next, as a pack.
     JOB.TIME.trace       a trace that is to get a job
     NIGHT.TIME.packable  one that goes in a pack. It never goes alone, or it might count twice
     JOB.TIME.unchecked   one whose worker is still checking that its build was not damaged
+    JOB.TIME.damaged     one that is never handed in, since its build was damaged
     ....refused          one of the first two while it is in quarantine
 """
 
@@ -43,7 +44,7 @@ RECEIPT_PATIENCE_S = 60.0
 PACK_BYTES = 16 * 2**20
 
 Offer = Callable[[str, str], Awaitable[Taken | None]]
-Check = Callable[[], Awaitable[None]]
+Check = Callable[[], Awaitable[bytes]]  # gives the trace as it is to be handed in
 PackOffer = Callable[[str, str, bytes], Awaitable[Taken | None]]
 
 
@@ -93,7 +94,7 @@ class Outbox:
         it. Gives None if that takes long, as it does while the stores are nearly full.
 
         It is delivered all the same, and even if this is cancelled. Only if `check` raises is it
-        dropped. That may take minutes, so it is done without if the agent leaves or dies meanwhile.
+        set aside. That may take minutes, so it is skipped if the agent leaves or dies meanwhile.
         """
         kind = "packable" if self._is_for_a_pack(campaign, len(trace)) else "trace"
         path = self._folder / f"{campaign}.{time.time_ns()}.{kind}"
@@ -143,25 +144,50 @@ class Outbox:
 
     async def _keep(self, path: Path, trace: bytes, check: Check | None) -> None:
         unchecked = path.with_suffix(".unchecked")
-        await asyncio.to_thread(write_private, unchecked, trace)
+        is_written = await _written(unchecked, trace)
         try:
-            if check:
-                await self._unless_leaving(check)
-        except Exception:
-            unchecked.unlink()
+            checked = check and await self._unless_leaving(check)
+        except Exception as error:
+            logger.warning("%s is set aside: %s", unchecked.with_suffix(".damaged"), error)
+            with suppress(OSError):
+                unchecked.rename(unchecked.with_suffix(".damaged"))
             raise
-        if path.suffix == ".trace":
-            self._untried.add(path)
-        unchecked.rename(path)
-        self._has_mail.set()
+        if checked and checked is not trace:
+            trace, is_written = checked, await _written(unchecked, checked)
+        if is_written and self._post(unchecked, path):
+            if path.suffix == ".trace":
+                self._untried.add(path)
+            return
+        path = path.with_suffix(".trace")  # once it has been offered alone, it goes in no pack
+        while not await self._is_taken_from_memory(path, trace):
+            if await _written(unchecked, trace) and self._post(unchecked, path):
+                return
+            await asyncio.sleep(RETRY_S)
+        with suppress(OSError):
+            unchecked.unlink()
 
-    async def _unless_leaving(self, check: Check) -> None:
+    def _post(self, unchecked: Path, path: Path) -> bool:
+        with suppress(OSError):
+            unchecked.rename(path)
+            self._has_mail.set()
+            return True
+        return False
+
+    async def _is_taken_from_memory(self, path: Path, trace: bytes) -> bool:
+        """For a trace that this worker's disk will not take."""
+        with suppress(StoreError):
+            taken = await self._offer(_job_of(path), await self._upload(_job_of(path), trace))
+            if taken and not taken.complaint:
+                self._answer(path, taken)
+                return True
+        return False
+
+    async def _unless_leaving(self, check: Check) -> bytes | None:
         checking = asyncio.ensure_future(check())
         leaving = asyncio.ensure_future(self._is_leaving.wait())
         try:
             await asyncio.wait([checking, leaving], return_when=asyncio.FIRST_COMPLETED)
-            if checking.done():
-                checking.result()
+            return checking.result() if checking.done() else None
         finally:
             checking.cancel()
             leaving.cancel()
@@ -226,18 +252,18 @@ class Outbox:
         self._has_mail.set()
         return True
 
-    async def _upload(self, campaign: str, path: Path) -> str:
+    async def _upload(self, campaign: str, source: Path | bytes) -> str:
         """Tells the farm of the trace if its upload fails, and for as long as that is slow.
 
         This worker may be cut off from the stores alone. Its run is then made again by another, and
         that must not pass for the only one.
         """
-        uploading, trace = asyncio.create_task(self._blobs.put(path)), ""
+        uploading, trace = asyncio.create_task(self._blobs.put(source)), ""
         try:
             while True:
                 await asyncio.wait([uploading], timeout=SLOW_UPLOAD_S)
                 if not uploading.done() or uploading.exception():
-                    trace = trace or await asyncio.to_thread(hashing.blob_id, path)
+                    trace = trace or await asyncio.to_thread(hashing.blob_id, source)
                     await self._tell_of(campaign, trace)
                 if uploading.done():
                     return uploading.result()
@@ -267,6 +293,15 @@ class Outbox:
         with suppress(OSError):  # an operator may have removed it
             refused.rename(refused.with_suffix("" if ".packable" in refused.suffixes else ".trace"))
             self._has_mail.set()
+
+
+async def _written(path: Path, trace: bytes) -> bool:
+    try:
+        await asyncio.to_thread(write_private, path, trace)
+    except OSError as error:
+        logger.warning("a failing trace is kept in memory, since %s failed: %s", path, error)
+        return False
+    return True
 
 
 def _pack_waiting_traces(folder: Path, night: str) -> tuple[bytes, dict[Path, str]]:
