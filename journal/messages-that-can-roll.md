@@ -27,4 +27,4 @@ One upgrade from the real 984b4db8 was made in the same way, with an upload ever
 
 ## Not covered
 
-The shapes of blobs and of the ledger's records are not in the comparison. The latter have `RECORD_FORMAT`.
+The shapes of blobs and of the ledger's records were not in the comparison. [They are now](shapes-are-compared-with-the-last-release.md).

@@ -24,6 +24,7 @@ from winnow.farm.bugs import records
 from winnow.farm.bugs.records import Bug, BugFilter, StoredBuild
 from winnow.farm.config import BULK_PROTOCOL, Access, TokenRight
 from winnow.farm.intake import shapes
+from winnow.farm.model.answers import decode_what_is_known
 from winnow.farm.model.ids import PACKED_ID
 from winnow.farm.model.jobs import Job, Receipt
 from winnow.farm.model.pools import JoinRequest
@@ -571,6 +572,7 @@ def _segment(identifier: str) -> str:
 
 def _decode(body: bytes, shape: type[Shape]) -> Shape:
     try:
-        return msgspec.json.decode(body, type=shape)
+        return decode_what_is_known(body, shape)
     except msgspec.DecodeError as error:
-        raise UnknownError(f"the farm's answer is not valid (another version?): {error}") from None
+        advice = "if the farm has been upgraded, install its release here too"
+        raise UnknownError(f"the farm's answer cannot be read ({advice}): {error}") from None

@@ -37,7 +37,7 @@ from winnow.trace.outcome import OutcomeTally, Reason
 # Raise this for any change after which an old worker would misread a task, or would answer or check
 # it otherwise than a new one. A coordinator gives tasks only to workers that have its own number.
 # RECIPES.md says which changes need no new number.
-WORKER_PROTOCOL = 9
+WORKER_PROTOCOL = 10
 MOST_UNJUDGED_JOBS = 4  # in one call
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0

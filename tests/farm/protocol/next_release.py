@@ -68,5 +68,12 @@ def next_release(folder: Path) -> Path:
     return folder
 
 
+def next_format(folder: Path) -> Path:
+    """As `next_release`, with a later format of the ledger's records."""
+    with (next_release(folder) / "winnow/farm/storage/access/ledger.py").open("a") as source:
+        source.write("RECORD_FORMAT += 1\n")
+    return folder
+
+
 def _with_a_field(record: re.Match[str]) -> str:
     return record[0] + _FIELD + "\n\n"

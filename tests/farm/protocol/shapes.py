@@ -1,135 +1,113 @@
-"""Lists the shapes of all that a farm's nodes send each other, and says which changes can roll.
+"""Compares the shapes of all that Winnow sends, stores and serves with those of the last release.
 
-    python -m tests.farm.protocol.shapes    writes shapes.json, once every change is accounted for
+    python -m tests.farm.protocol.shapes                   accepts a compatible change
+    python -m tests.farm.protocol.shapes --release COMMIT  pins this build as the last release
 
 RECIPES.md has the rules.
 """
 
-import enum
+import argparse
 import json
 import sys
+import tomllib
 from pathlib import Path
-from typing import Any
 
-from msgspec import inspect
-
+from tests.farm.protocol import kinds
+from tests.farm.protocol.reading import Shapes, describe, misreadings
 from winnow.farm import messages
-from winnow.farm.config import Access
-from winnow.farm.records.roster import Presence
-from winnow.farm.scheduling.claims import Bulletin
-from winnow.farm.storage.access import calls
-from winnow.farm.storage.blobs import remote
-from winnow.farm.storage.ledger import copy, epochs, follower, greeter, routes
+from winnow.farm.storage.access import calls, ledger
 
-RECORDED = Path(__file__).with_name("shapes.json")
+FOLDER = Path(__file__).parent
+ACCEPTED = FOLDER / "accepted.json"
+BREAKS = FOLDER / "breaks.toml"
 
-# By the number that a change which cannot roll must raise.
-MESSAGES: dict[str, list[Any]] = {
-    "PROTOCOL": [
-        *(calls.LedgerCall, calls.Reply, calls.Report, greeter.Hello, routes.Probe),
-        *(follower.LeaderOrder, follower.FollowerReceipt, copy.SnapshotHeader),
-        *(epochs.Fence, epochs.Fenced, epochs.Start),
-        *(remote.Listing, remote.Stock, remote.Deletion, Access),
-    ],
-    "WORKER_PROTOCOL": [
-        *(messages.Heartbeat, messages.Call, messages.Found, Presence),
-        *(messages.Order, messages.Taken, messages.OtherRelease, Bulletin),
-    ],
-}
-# Each store encodes these anew, and hashes the bytes. One that had a further field would disagree
-# with the others, and take its own ledger for damaged.
-HASHED = ("Write", "Reply", "Answer", "Head", "Epoch")
-
-Record = dict[str, Any]  # its encoding, and for each field the types that it may have
+Build = dict[str, Shapes]
 
 
-def of_this_build() -> dict[str, Any]:
-    versions = {"PROTOCOL": calls.PROTOCOL, "WORKER_PROTOCOL": messages.WORKER_PROTOCOL}
+def of_this_build() -> Build:
+    answers = describe(kinds.answers())
+    for record in answers["records"].values():
+        record["is_closed"] = False  # see farm/model/answers.py
     return {
-        name: {"version": versions[name], "records": records_in(kinds)}
-        for name, kinds in MESSAGES.items()
+        "PROTOCOL": describe(kinds.between_stores(), calls.PROTOCOL),
+        "WORKER_PROTOCOL": describe(
+            kinds.between_workers_and_coordinators(), messages.WORKER_PROTOCOL
+        ),
+        "stored": describe(kinds.stored(), ledger.RECORD_FORMAT),
+        "answers": answers,
+        "requests": describe(kinds.requests()),
     }
 
 
-def records_in(kinds: list[Any]) -> dict[str, Record]:
-    records: dict[str, Record] = {}
-    classes: dict[str, type] = {}
-
-    def add(kind: inspect.StructType | inspect.NamedTupleType) -> str:
-        name = kind.cls.__name__
-        while classes.setdefault(name, kind.cls) is not kind.cls:
-            name += "'"
-        if name not in records:
-            is_struct = isinstance(kind, inspect.StructType)
-            records[name] = {
-                "is_array": getattr(kind, "array_like", True),
-                "is_closed": getattr(kind, "forbid_unknown_fields", not is_struct),
-                "required": [field.encode_name for field in kind.fields if field.required],
-            }
-            records[name]["fields"] = {it.encode_name: word(it.type) for it in kind.fields}
-        return name
-
-    def word(kind: inspect.Type) -> str:
-        match kind:
-            case inspect.StructType() | inspect.NamedTupleType():
-                return add(kind)
-            case inspect.Metadata():
-                return word(kind.type)
-            case inspect.UnionType():
-                return " | ".join(sorted(map(word, kind.types)))
-            case inspect.LiteralType():
-                return " | ".join(sorted(map(repr, kind.values)))
-            case inspect.EnumType():
-                members: list[enum.Enum] = [*kind.cls]
-                return " | ".join(sorted(repr(each.value) for each in members))
-            case inspect.CollectionType():
-                return f"[{word(kind.item_type)}]"
-            case inspect.TupleType():
-                return f"({', '.join(map(word, kind.item_types))})"
-            case inspect.DictType():
-                return f"{{{word(kind.key_type)}: {word(kind.value_type)}}}"
-        return type(kind).__name__.removesuffix("Type").lower()
-
-    for kind in inspect.multi_type_info(kinds):
-        word(kind)
-    return dict(sorted(records.items()))
+def file_of_the_release() -> Path:
+    (path,) = FOLDER.glob("release-*.json")
+    return path
 
 
-def obstacles(old: dict[str, Record], new: dict[str, Record]) -> list[str]:
-    """Why a node of either build could not read what a node of the other sends."""
-    found = []
-    for name in sorted(old.keys() & new.keys()):
-        was, now = old[name], new[name]
-        is_in_order = [*now["fields"]][: len(was["fields"])] == [*was["fields"]]
-        if was["is_array"] != now["is_array"] or (now["is_array"] and not is_in_order):
-            found.append(f"{name} is encoded in another order")
-        for field in sorted(was["fields"].keys() | now["fields"].keys()):
-            if field not in now["fields"]:
-                found.append(f"{name}.{field} is gone")
-            elif (field in was["required"]) != (field in now["required"]):
-                found.append(f"{name}.{field} has a default in only one of the builds")
-            elif field not in was["fields"]:
-                if was["is_closed"] or name in HASHED:
-                    found.append(f"{name}.{field} is new, and {name} can take no further field")
-            elif was["fields"][field] != now["fields"][field]:
-                found.append(f"{name}.{field} has other types or values")
+def complaints(released: Build, built: Build, breaks: dict[str, str]) -> list[str]:
+    """What would go wrong in an upgrade. `breaks` has the places that are known and handled."""
+
+    def in_reading_old(part: str) -> dict[str, str]:
+        return misreadings(released[part], built[part], is_writer_older=True)
+
+    def in_reading_new(part: str) -> dict[str, str]:
+        return misreadings(built[part], released[part], is_writer_older=False)
+
+    found = [
+        f"{place} {flaw}, so raise {part}"
+        for part in ("PROTOCOL", "WORKER_PROTOCOL")
+        if built[part]["version"] == released[part]["version"]
+        for place, flaw in (in_reading_old(part) | in_reading_new(part)).items()
+    ]
+    old, new = released["stored"], built["stored"]
+    if old["version"] == new["version"] and old["records"] != new["records"]:
+        found.append("an earlier coordinator would drop or skip what is new: raise RECORD_FORMAT")
+    gone = dict.fromkeys(released["answers"]["kinds"].keys() - built["answers"]["kinds"], "is gone")
+    harms = {
+        "what the last release has stored would not open whole": in_reading_old("stored"),
+        "the last release's clients would trip over an answer": in_reading_new("answers") | gone,
+        "the last release's requests would be refused": in_reading_old("requests"),
+    }
+    found += (
+        f"{place} {flaw}, so {harm}"
+        for harm, flaws in harms.items()
+        for place, flaw in flaws.items()
+        if place not in breaks
+    )
     return found
 
 
-def complaints(recorded: dict[str, Any], built: dict[str, Any]) -> list[str]:
-    return [
-        f"{obstacle}, so raise {name}"
-        for name, now in built.items()
-        if now["version"] == recorded[name]["version"]
-        for obstacle in obstacles(recorded[name]["records"], now["records"])
-    ]
+def complaints_about(built: Build) -> list[str]:
+    released = json.loads(file_of_the_release().read_text())
+    return complaints(released, built, tomllib.loads(BREAKS.read_text()))
+
+
+def text_of(built: Build) -> str:
+    """JSON with a line for each record, so that a diff shows which have changed."""
+
+    def table(rows: dict[str, str]) -> str:
+        return "{\n" + ",\n".join(f"{json.dumps(key)}: {row}" for key, row in rows.items()) + "\n}"
+
+    def part(shapes: Shapes) -> str:
+        rows = {"version": json.dumps(shapes["version"])}
+        for name, values in (("kinds", shapes["kinds"]), ("records", shapes["records"])):
+            rows[name] = table({key: json.dumps(value) for key, value in values.items()})
+        return table(rows)
+
+    return table({name: part(shapes) for name, shapes in built.items()}) + "\n"
 
 
 def main() -> None:
-    built = of_this_build()
-    if RECORDED.exists() and (found := complaints(json.loads(RECORDED.read_text()), built)):
-        sys.exit("\n".join(found))
-    RECORDED.write_text(json.dumps(built, indent=1) + "\n")
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--release", metavar="COMMIT")
+    release, built = parser.parse_args().release, of_this_build()
+    if found := complaints_about(built):
+        sys.exit("\n".join([*found, f"If a break is meant and handled, say how in {BREAKS}."]))
+    ACCEPTED.write_text(text_of(built))
+    if release:
+        file_of_the_release().unlink()
+        (FOLDER / f"release-{release}.json").write_text(text_of(built))
+        BREAKS.write_text(BREAKS.read_text().partition("\n\n")[0] + "\n\n")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.farm.storage.access.memory import MemoryStorage
-from winnow.farm.model.jobs import Job
+from winnow.farm.model.jobs import Job, Night, NightTerms
 from winnow.farm.records import history
 from winnow.farm.records.archive import archive_ended_jobs, read_history
 from winnow.farm.records.catalog import Catalog
@@ -79,3 +79,22 @@ async def test_an_older_coordinator_keeps_the_fields_that_a_newer_one_added() ->
     await catalog.update("job", lambda job: replace(job, state="running"))
     record = json.loads((await storage.ledger.read("job.job")).entries[-1])
     assert record == json.loads(newer) | {"state": "running", "version": 2}
+
+
+async def test_a_change_inside_a_night_keeps_the_nights_unknown_fields_at_any_depth() -> None:
+    storage = MemoryStorage()
+    catalog = await new_job(storage, "job")
+    times = {"fuzz_until_unix_s": 1.0, "until_unix_s": 2.0}
+    night = Night(plans={"ring": "a", "line": "b"}, seed=1, events=9, book="c", **times)  # type: ignore[arg-type]
+    await catalog.update("job", lambda job: replace(job, night=night))
+    page = await storage.ledger.read("job.job")
+    newer = json.loads(page.entries[-1])
+    newer["night"]["later_checks"] = {"bugs": ["one"]}
+    newer["night"]["terms"]["later_term"] = True
+    await storage.ledger.append("job.job", [json.dumps(newer).encode()], page.version)
+    changed = replace(night, runs=5, plans={"ring": "a"}, terms=NightTerms(fail_on="new"))
+    await catalog.update("job", lambda job: replace(job, night=changed))
+    newer["night"] |= {"runs": 5, "plans": {"ring": "a"}}
+    newer["night"]["terms"]["fail_on"] = "new"
+    record = json.loads((await storage.ledger.read("job.job")).entries[-1])
+    assert record == newer | {"version": newer["version"] + 1}

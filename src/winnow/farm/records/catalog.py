@@ -127,13 +127,27 @@ async def append_settled(
 
 
 def _rewritten(record: bytes, old: Job, new: Job) -> bytes:
-    """Encodes `new`, keeping any fields of the old record that only a newer Winnow knows."""
+    """Encodes `new`, keeping the fields of the old record that we do not know, at any depth."""
     encoded = encode_readable(new)
     if record == msgspec.json.encode(old):
         return encoded
-    before, after = msgspec.to_builtins(old), msgspec.to_builtins(new)
-    changes = {name: value for name, value in after.items() if before.get(name) != value}
-    return msgspec.json.encode(after | msgspec.json.decode(record) | changes)
+    stored, before, after = map(msgspec.json.decode, (record, msgspec.json.encode(old), encoded))
+    return msgspec.json.encode(_with_changes(stored, before, after))
+
+
+def _with_changes(stored: object, before: object, after: object) -> object:
+    """Applies a change to a stored value, of which we have understood only the part `before`."""
+    match stored, before, after:
+        case dict() as whole, dict() as known, dict() as wanted:
+            unknown = {name: value for name, value in whole.items() if name not in known}
+            return unknown | {
+                name: _with_changes(whole.get(name), known.get(name), value)
+                for name, value in wanted.items()
+            }
+        case list() as whole, list() as known, list() as wanted if len(whole) == len(known):
+            items = dict(zip(map(repr, known), whole, strict=True))
+            return [items.get(repr(item), item) for item in wanted]
+    return after
 
 
 def _tell(listeners: list[Callable[[Job], None]], job: Job) -> None:

@@ -41,10 +41,10 @@ from winnow.farm.storage.access.interface import (
 )
 from winnow.farm.storage.access.monitor import Landmark, StoreMonitor
 
-# Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
-# for any change that an older coordinator would misread: that one then stops at the first such
-# record, and the upgraded ones take over its jobs.
-RECORD_FORMAT = 3
+# Every append carries its writer's format. A coordinator stops at the first record of a later one,
+# since it would drop or skip what it does not know. So a release raises this number for any change
+# of what is stored, even for a further field. RECIPES.md has the rules.
+RECORD_FORMAT = 4
 
 APPEND_S = 4.0
 READ_S = 3.0
@@ -132,6 +132,17 @@ class ReplicatedLedger:
                 await self._require_a_rival_of(write)
             raise ConflictError(f"the log {log} is no longer at version {after}")
         return answer.version
+
+    async def formats_in(self, logs: str, limit: int | None = None) -> set[int]:
+        """The formats of the first `limit` appends to these logs, or of all."""
+        formats: set[int] = set()
+        after = EMPTY
+        while True:
+            answer = await self._ask(Read(logs, after, limit), READ_S)
+            formats.update(_write_decoder.decode(record).format for _, record in answer.found)
+            if limit or not answer.has_more:
+                return formats
+            after = answer.found[-1][0]
 
     async def _require_a_rival_of(self, write: Write) -> None:
         """An earlier try may have landed, unless the append that took its place is still kept."""
