@@ -60,6 +60,11 @@ def new_namespace(namespace: Path) -> tuple[str, ...]:
     return _inside(namespace)
 
 
+def lend_address(address: str, namespace: Path) -> None:
+    """Lets a node open its ports in a namespace that has no cable yet."""
+    _ip(["link set lo up", f"address add {address}/32 dev lo"], _inside(namespace))
+
+
 def move_cable(address: str, old_namespace: Path, new_namespace: Path) -> None:
     """Moves a machine's network interface to another namespace.
 

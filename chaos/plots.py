@@ -281,6 +281,9 @@ PLOTS = {
     "outlast-every-limit": Plot(half_lost.outlast_every_limit, needs_root=True, is_long=True),
     "lose-a-zone-and-more": Plot(zones.lose_a_zone_and_then_another_store),
     "revert-as-two-are-lost": Plot(reverts.revert_as_two_are_lost, needs_root=True),
+    "revert-beside-an-old-disk": Plot(
+        reverts.revert_briefly_beside_an_old_disk, needs_root=True, is_long=True
+    ),
     "blackout-with-one-gone": Plot(zones.cut_the_power_with_a_store_gone, needs_root=True),
     "an-old-machine-returns": Plot(zones.bring_back_a_replaced_machine, needs_root=True),
     "replace-two-stores": Plot(zones.replace_two_running_stores, needs_root=True),

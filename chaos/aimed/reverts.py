@@ -6,6 +6,7 @@ lives through the time that will be undone. Then the twin vanishes, and the snap
 
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -80,27 +81,71 @@ def revert_as_two_are_lost(stage: Stage) -> None:
         stage.hold_a_spell("two-lost", lost, TWO_LOST_S)
 
 
+def revert_briefly_beside_an_old_disk(stage: Stage) -> None:
+    """For a moment only four stores get the writes. One of them is reverted by too little to
+    notice, one restarts with an old disk, and the last two are lost as the cut heals.
+
+    The lagging stores never hear the twin, so they cannot give the revert away.
+    """
+    leader, holder, reverted, old, *laggards = stage.stores_led_by_the_leader()
+    holders, coordinators = [leader, holder], stage.lab.coordinators
+    stage.back_up([old])
+    with ExitStack() as losing:
+        with _twin_of(stage, reverted) as twin:
+            reverted.resume()
+            twin.start()
+            stage.wait(15, 15)
+            stage.await_health()
+            with ExitStack() as lagging:
+                lagging.enter_context(stage.partitioned(laggards, [reverted]))
+                with _standing_in(stage, twin, reverted):
+                    lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
+                    stage.wait(0.6, 0.6)
+                    for machine in (*holders, old, *coordinators):
+                        machine.pause()
+        losing.enter_context(stage.killed(holders))
+        with stage.killed([old, *coordinators], "old-disk"):
+            old.disk.restore()
+            for coordinator in coordinators:
+                coordinator.disk.wipe()
+        # No deadline holds, since the farm rightly waits if the store has noticed its revert.
+        stage.wait(TWO_LOST_S, TWO_LOST_S)
+
+
 @contextmanager
 def _undone(stage: Stage, store: Machine) -> Iterator[None]:
     """When the block ends, the store's disk and memory are as they were when it began."""
-    lab = stage.lab
-    store.pause()
-    own_namespace = store.namespace
-    with tempfile.TemporaryDirectory(dir=lab.folder) as scratch:
+    with _twin_of(stage, store) as twin, _standing_in(stage, twin, store):
+        stage.wait(1, 3)
+        yield
+
+
+@contextmanager
+def _twin_of(stage: Stage, store: Machine) -> Iterator[Machine]:
+    """Gives a machine with a copy of the store's disk, and no cable. The store is left frozen."""
+    with tempfile.TemporaryDirectory(dir=stage.lab.folder) as scratch:
         disk = Disk(Path(scratch))
+        store.pause()
         subprocess.run(["cp", "-a", store.disk.folder, disk.folder], check=True)
-        namespace = own_namespace.with_name(disk.root.name)
+        namespace = store.namespace.with_name(disk.root.name)
         inside = network.new_namespace(namespace)
-        network.move_cable(store.address, own_namespace, namespace)
-        twin = Machine(store.name, "store", store.address, inside, disk, lab.folder)
-        is_serving = twin.watch_for(b"caught up, and serving")
-        twin.start()
+        network.lend_address(store.address, namespace)
+        twin = Machine(store.name, "store", store.address, inside, disk, stage.lab.folder)
         try:
-            until(is_serving, patience_s=60)
-            stage.wait(1, 3)
-            yield
-            network.move_cable(store.address, namespace, own_namespace)
+            yield twin
         finally:
             twin.kill()
+
+
+@contextmanager
+def _standing_in(stage: Stage, twin: Machine, store: Machine) -> Iterator[None]:
+    """Freezes the store, and has its twin serve in its place."""
+    is_serving, began_s = twin.watch_for(b"caught up, and serving"), time.monotonic()
+    store.pause()
+    network.move_cable(store.address, store.namespace, twin.namespace)
+    twin.start()
+    until(is_serving, patience_s=60)
+    yield
+    network.move_cable(store.address, twin.namespace, store.namespace)
     store.resume()
-    stage.note("revert", [store])
+    stage.note("revert", [store], f"by {time.monotonic() - began_s:.1f} s")

@@ -67,8 +67,10 @@ BULLETIN_PAUSE_S_FOR_EACH_JOB = 0.0004
 ROLL_EVERY_S = 0.5  # how often a coordinator tells the workers that it is there
 # A coordinator reads the ledger when a bulletin tells of a new write, and in any case this often.
 READ_EVERY_S = 2.0
+STALE_S = 10.0  # after which it no longer acts on what it has read
 # A coordinator that cannot read the ledger for this long falls silent, so that others take over.
-STALE_S = 10.0
+# That outlasts an election together with the ledger's pause after the loss of two stores.
+SILENT_AFTER_S = 18.0
 # One that cannot read it for this long while another can is cut off, and resigns. Otherwise its
 # jobs, and every worker that it has given a task, would wait for writes that it cannot make.
 # After an election, all that are not cut off find the new leader within this time of each other.
@@ -147,6 +149,10 @@ class Coordinator:
     def is_current(self) -> bool:
         """Whether this coordinator has read the farm's job records in the last STALE_S seconds."""
         return _now_s() - self._read_s < STALE_S
+
+    @property
+    def _may_speak(self) -> bool:
+        return _now_s() - self._read_s < SILENT_AFTER_S
 
     @property
     def _tick_s(self) -> float:
@@ -238,7 +244,7 @@ class Coordinator:
             bulletin = self._with_standing(self.dispatcher.tick(now_s), now_s)
             self.dispatcher.heirs = self.family.heirs(self.present(), now_s)
             has_resigned = bulletin.standing == "resigned"
-            if self.is_current and not has_resigned and now_s - rolled_s >= ROLL_EVERY_S:
+            if self._may_speak and not has_resigned and now_s - rolled_s >= ROLL_EVERY_S:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
                 if not self.dispatcher.heirs:
@@ -248,7 +254,7 @@ class Coordinator:
             await self._pause(self._tick_s)
 
     def _announce(self, bulletin: Bulletin) -> None:
-        if bulletin.standing == "resigned" or self.is_current:
+        if bulletin.standing == "resigned" or self._may_speak:
             bulletin = replace(
                 self.family.describe(bulletin, self.counts()),
                 newest_write=self.catalog.newest_write,

@@ -18,10 +18,14 @@
  *   BAD_DISKS   empty or old at a time
  *   ONLY_EMPTY  1 if no bad disk is old, so that each shows what it is
  *   REVERTS     of a store with its memory, by any length of time, which nobody notices
+ *   SHORT_REVERTS to a snapshot of under 5 s ago, which nobody notices.
+ *               Only these checks have left_out.py, for one write. The others let any four stores
+ *               acknowledge a write, which allows all that the real stores do, and more
  *   LONG_REVERTS which their stores notice before anyone counts on them. Each is a bad disk too
  *   TRIES       to start an epoch, of which WORDS may be an operator's (`--go-on`)
  *   HANGS       of a launcher
  *   UNFIT       1 if stores may be left out of an epoch's start, for their disks
+ *   LATE_FAULTS 1 if no disk goes bad, and no short revert or try comes, until a write is acknowledged
  *   SLOW_RETURNS 1 if anything may happen between a store's fresh write and its catching up
  *   SLOW_FENCES 1 if a store may answer a fence, and vote again before the others answer it
  *   UPGRADE     1 if a majority acknowledges the writes of the first epoch, as in earlier releases
@@ -62,6 +66,9 @@ byte number[EPOCHS] = { 0, 1, 0, 0, 0, 0, 0, 0 };
 byte decided[EPOCHS] = { 1, 1, 0, 0, 0, 0, 0, 0 };  /* a bit for each ledger that a disk may hold */
 byte has_run = 2;                                   /* a bit for each epoch */
 
+#define LATELY 1
+#define SETTLED 2
+
 typedef Store {
     byte lists = 7;                                 /* a bit for each list that names this machine */
     byte epoch = 1, ledger, reserved = 1, list;     /* on its disk */
@@ -72,6 +79,12 @@ typedef Store {
     byte is_fenced;             /* for the try that is under way */
     byte takes_part;            /* in that try: it has answered the fence */
     byte is_bad;                /* known only to us */
+#if SHORT_REVERTS
+    byte is_of_the_pair;        /* which may be left out. By symmetry, one pair stands for all */
+    byte may_revert;            /* The others count as settled and warn nobody, which is worse */
+    byte knows;                 /* that this pair is left out: LATELY, or SETTLED after 5 s */
+    byte knew;                  /* that, at each moment of the last 5 s at which it lacked the write */
+#endif
 }
 Store store[MACHINES];
 
@@ -85,6 +98,9 @@ bool is_risky, is_admitting, is_sixth_in_doubt;
 byte acknowledged, set_aside;               /* sets of writes */
 byte first_epoch;                           /* in which the first write was decided */
 byte confirmations;                         /* of the first write, however long ago */
+#if SHORT_REVERTS
+byte vouchers;                              /* those of them that could do without the pair */
+#endif
 byte crashes, writes, reverts, words, hangs;
 bool is_calm;
 byte one, two, i;
@@ -134,7 +150,12 @@ inline stop(it) {
     it.state = waiting; it.holds = false
 }
 
-inline crash(it) { stop(it); it.is_fenced = false; it.is_sure = false }
+inline crash(it) {
+#if SHORT_REVERTS
+    it.knows = 0;
+#endif
+    stop(it); it.is_fenced = false; it.is_sure = false
+}
 
 /* Copy.take, and Copy.apply */
 inline take(it, new_epoch, new_ledger) {
@@ -150,6 +171,9 @@ inline take(it, new_epoch, new_ledger) {
 
 inline begin_to_vote(it) {
     stop(it); it.state = running; it.is_sure = true; it.is_bad = false; it.is_fenced = false;
+#if SHORT_REVERTS
+    it.knew = it.knew && (it.knows || it.ledger);
+#endif
     it.list = MAX(it.list, list_of[it.epoch])
 }
 
@@ -169,7 +193,31 @@ inline begin_to_vote(it) {
 #define HOLDERS QUORUM
 #endif
 
-inline stop_counting() { confirmations = 0; first_epoch = 0 }
+/* left_out.py: a write needs all voters but one, or four that have long known of the other two. */
+#ifdef WITHOUT_SETTLING
+#define VOUCHES(s) (store[s].may_revert -> store[s].knows > 0 : !store[s].is_of_the_pair)
+#else
+#define VOUCHES(s) (store[s].may_revert -> store[s].knows == SETTLED : !store[s].is_of_the_pair)
+#endif
+#define IS_LEVEL_AND_VOUCHES(s) (IS_LEVEL(s) && VOUCHES(s))
+#if SHORT_REVERTS && !defined(WITHOUT_THE_FIFTH)
+#define ARE_ENOUGH(all, vouching) ((all) >= VOTERS - 1 || (vouching) >= QUORUM)
+#else
+#define ARE_ENOUGH(all, vouching) ((all) >= QUORUM)
+#endif
+/* A batch that names the pair, or does not, is one that a quorum holds at this store's place. */
+#ifdef WITHOUT_NAMING_IN_BATCHES
+#define MAY_LEARN (me.state == running)
+#else
+#define MAY_LEARN CAN_COMMIT
+#endif
+
+inline stop_counting() {
+#if SHORT_REVERTS
+    vouchers = 0;
+#endif
+    confirmations = 0; first_epoch = 0
+}
 
 /* ---- Returning to it: voter.py ---- */
 
@@ -215,6 +263,15 @@ inline stop_counting() { confirmations = 0; first_epoch = 0 }
 #define FEW_ARE_MISSING true
 #else
 #define FEW_ARE_MISSING (VOTERS_IN(known_list) - COUNT(TAKES_PART) + blank <= 2)
+#endif
+/* Four wait if a sure one has left out two of the others, and the fourth is in doubt. */
+#define IS_A_PARTNER(s) (TAKES_PART(s) && !store[s].is_of_the_pair)
+#define IS_A_SURE_PARTNER(s) (IS_A_PARTNER(s) && store[s].is_sure)
+#define WARNS(s) (IS_A_SURE_PARTNER(s) && store[s].knows)
+#if SHORT_REVERTS && !defined(WITHOUT_DISCOUNTING_THE_LEFT_OUT)
+#define ONE_VOUCHES_ALONE (COUNT(WARNS) && COUNT(IS_A_SURE_PARTNER) == 1 && COUNT(IS_A_PARTNER) < 3)
+#else
+#define ONE_VOUCHES_ALONE false
 #endif
 #define SUFFICE(list, heard, doubted) (VOTERS_IN(list) - (heard) + SUSPECTS(doubted) < HELD_BY(list))
 
@@ -277,6 +334,8 @@ inline give_up() {
                          MOVES && store[i].lists > 1 << list_of[epoch]))
 #define WAS_HELD_THEN(ledger) (decided[one] >> (ledger) & 1)
 
+#define HAS_REVERTS (REVERTS || SHORT_REVERTS || LONG_REVERTS)
+#define MAY_FAIL (!LATE_FAULTS || acknowledged)
 #define MAY_GO_BAD(s) (IS_REPLACED(store[s]) || COUNT(IS_BAD) - store[s].is_bad < BAD_DISKS)
 
 inline empty_the_disk(it) {
@@ -319,9 +378,9 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
         two = COUNT(IS_LEVEL) - HOLDERS;
         EACH {
             if
-            :: (REVERTS || LONG_REVERTS) && IS_LEVEL(i) && one < HOLDERS ->
+            :: HAS_REVERTS && IS_LEVEL(i) && one < HOLDERS ->
                 store[i].holds = true; one++
-            :: (REVERTS || LONG_REVERTS) && IS_LEVEL(i) && two > 0 -> two--
+            :: HAS_REVERTS && IS_LEVEL(i) && two > 0 -> two--
             :: else
             fi
         }
@@ -329,10 +388,15 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
         decided[me.epoch] = decided[me.epoch] | 1 << (me.ledger | 1 << writes); writes++; done() }
     :: atomic { me.state == running && COUNT(COMES_NEXT) > 0 ->
         CHOOSE(one, COMES_NEXT);
-        confirmations = confirmations + (first_epoch && (one & ~me.ledger & 1) && !me.has_confirmed);
+        two = first_epoch && (one & ~me.ledger & 1) && !me.has_confirmed;
+        confirmations = confirmations + two;
+#if SHORT_REVERTS
+        if :: me.knows = 0 :: me.may_revert -> me.knows = MAX(me.knows, LATELY) fi;
+        vouchers = vouchers + (two && VOUCHES(_pid));
+#endif
         take(me, me.epoch, one); me.holds = false;
         if
-        :: confirmations == QUORUM -> acknowledged = acknowledged | 1; stop_counting()
+        :: ARE_ENOUGH(confirmations, vouchers) -> acknowledged = acknowledged | 1; stop_counting()
         :: else
         fi;
         done() }
@@ -341,7 +405,16 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
 #ifndef ONLY_SETTING_ASIDE
         assert(!LACKS(me.ledger, acknowledged));
 #endif
-        acknowledged = acknowledged | me.ledger }
+        if
+        :: ARE_ENOUGH(COUNT(IS_LEVEL), COUNT(IS_LEVEL_AND_VOUCHES)) ->
+            acknowledged = acknowledged | me.ledger
+        :: else
+        fi }
+#if SHORT_REVERTS
+    :: atomic { MAY_LEARN && me.may_revert ->
+        me.knows = (me.knows -> 0 : LATELY); me.knew = me.knew && me.ledger; done() }
+    :: atomic { me.knows == LATELY -> me.knows = SETTLED; me.knew = true; done() }
+#endif
 
     /* A quorum commits a fresh write for a store that waits. It takes a copy, now or later. */
     :: atomic { CAN_ADMIT && COUNT(CAN_RETURN) > 0 ->
@@ -377,7 +450,7 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
 #endif
     :: atomic { !is_calm && hangs < HANGS && me.state == running ->
         hangs++; crash(me); me.state = stuck; done() }
-    :: atomic { !is_calm && !QUICK_TRIES && MAY_GO_BAD(_pid) -> empty_the_disk(me); done() }
+    :: atomic { !is_calm && !QUICK_TRIES && MAY_FAIL && MAY_GO_BAD(_pid) -> empty_the_disk(me); done() }
     :: atomic { !is_calm && reverts < REVERTS ->
         reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
         stop(me); me.is_sure = true; i = _pid; go_back();
@@ -386,6 +459,13 @@ active [MACHINES] proctype a_store() provided (!QUICK_TRIES || step == idle && !
         :: true
         fi;
         done() }
+#if SHORT_REVERTS
+    /* The worst snapshot is from before the write. */
+    :: atomic { MAY_FAIL && me.may_revert && me.ledger && reverts < SHORT_REVERTS ->
+        reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
+        stop(me); me.state = running; me.is_sure = true; me.is_fenced = false;
+        me.epoch = 1; me.reserved = 1; me.ledger = 0; me.knows = (me.knew -> SETTLED : 0); done() }
+#endif
 #if LONG_REVERTS
     :: atomic { !is_calm && reverts < LONG_REVERTS && MAY_GO_BAD(_pid) ->
         reverts++; me.has_confirmed = first_epoch && (me.ledger & 1);
@@ -450,7 +530,7 @@ inline begin(is_word) {
     if
     :: COUNT(TAKES_PART) >= QUORUM_OF(known_list) && (ADMIT_THE_LIST || ARE_FORMER_VOTERS) &&
        (is_word || FEW_ARE_MISSING && SUFFICE(known_list, COUNT(TAKES_PART), in_doubt) &&
-                   SUFFICE_FOR_THE_BEST) ->
+                   SUFFICE_FOR_THE_BEST && !ONE_VOUCHES_ALONE) ->
         assert(!QUICK_TRIES || has_run >> best_epoch == 1);
         is_admitting = UNFIT && list_of[try] != list_of[best_epoch];
         /* A word that rests on fewer than three sound disks gives up what only others hold. */
@@ -529,10 +609,15 @@ active proctype convener() {
 #if REPLACEMENT > 1
         be_new(store[2], 2); store[3].lists = LISTS_BEFORE(2);
 #endif
+#if SHORT_REVERTS
+        store[0].is_of_the_pair = true; store[1].is_of_the_pair = true;
+        store[2].may_revert = true; store[3].may_revert = SHORT_REVERTS > 1;
+#endif
         is_set_up = true; done()
     }
     do
-    :: atomic { step == idle && (is_calm -> COUNT(HAS_A_QUORUM) + COUNT(IS_STUCK) == 0 : try <= TRIES) ->
+    :: atomic { step == idle && MAY_FAIL &&
+                (is_calm -> COUNT(HAS_A_QUORUM) + COUNT(IS_STUCK) == 0 : try <= TRIES) ->
         are_disks_failing = false; begin(false); done() }
 #if QUICK_TRIES
     :: atomic { step == idle && try == TRIES ->

@@ -83,6 +83,22 @@ def test_two_stores_that_are_in_touch_only_with_each_other_are_not_taken_for_sur
     assert obstacle(SIX, reports)
 
 
+@pytest.mark.parametrize(
+    ("states", "reason"),
+    [
+        ("sr--ss", "only store1 vouches for the last writes: waiting for store3, store4"),
+        *((states, None) for states in ("ss--ss", "srr-ss", "srss--", "srs-s-")),
+    ],
+)
+def test_two_that_were_left_out_make_no_quorum_with_one_sure_store_and_one_in_doubt(
+    states: str, reason: str | None
+) -> None:
+    reports = reports_of(states)
+    left_out = frozenset({"store5", "store6"})
+    reports["store1"] = structs.replace(reports["store1"], left_out=left_out)
+    assert obstacle(SIX, reports) == reason
+
+
 def test_a_sixth_voter_is_no_witness_to_what_three_of_five_have_acknowledged() -> None:
     assert "waiting for store1" in str(obstacle(SIX, reports_of("-rrrre", voter_count=5)))
     assert obstacle(SIX, reports_of("-sssse", voter_count=5)) is None

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from bench.storage.rig import Rig, patiently, until
 from tests.farm.storage.ledger.saving import ENTRIES, entries_of, save_things
 from tests.farm.storage.ledger.voters import Voters, running_voters
 from winnow.farm.storage.access.interface import EMPTY
+from winnow.farm.storage.ledger import left_out
 from winnow.farm.storage.ledger.witnesses import LAPSE_S
 
 pytestmark = pytest.mark.anyio
@@ -42,6 +45,18 @@ async def test_five_stores_lose_nothing_to_a_short_revert_an_empty_disk_and_a_lo
         assert await farm.entries(holder) == ["forgotten", "later"]
 
 
+async def wait_for_a_fifth(farm: Voters, holder: str, fifth: str) -> None:
+    """A leader notices its revert, unless a new epoch comes first. The one store that has the write
+    may have been reverted too, so the four must then wait.
+    """
+
+    def do_they_wait() -> bool:
+        return any(f"only {holder} vouches" in farm.report(name).detail for name in farm.voters)
+
+    await until(lambda: do_they_wait() or farm.report(holder).is_confirmed)
+    await farm.start(fifth)
+
+
 @pytest.mark.parametrize("is_the_leader", [False, True])
 async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_others_are_lost(
     tmp_path: Path, is_the_leader: bool
@@ -56,6 +71,8 @@ async def test_six_stores_lose_nothing_if_one_goes_back_by_two_seconds_as_two_ot
         await farm.kill(lost, other)
         await revert()
         farm.cut_off([])
+        if is_the_leader:
+            await wait_for_a_fifth(farm, holder, other)
         await farm.write(reverted, "later", RESUMPTION_S)
         assert await farm.entries(holder) == ["forgotten", "later"]
 
@@ -81,6 +98,7 @@ async def test_a_reverted_leader_gets_no_rival_write_onto_the_disks_of_two_lagga
         assert all(head and head.version == 0 for head in heads)
         await farm.kill(*holders[1:])
         farm.cut_off([])
+        await wait_for_a_fifth(farm, holders[0], holders[1])
         assert (await farm.entries(leader, RESUMPTION_S))[0] == "forgotten"
 
 
@@ -234,38 +252,97 @@ async def test_three_of_five_acknowledge_nothing(tmp_path: Path) -> None:
         assert not await farm.try_to_write(names[:3], "on three disks")
 
 
-async def lose_two_as_a_long_cut_heals(farm: Voters, is_a_write_undone: bool) -> list[str]:
-    """Gives what the four that are left answer. Their disks and memories are alike either way."""
-    leader, holder, reverted, restarted, *laggards = await farm.whole()
+@pytest.mark.parametrize("restarted_count", [0, 1])
+@pytest.mark.parametrize("is_the_leader", [False, True])
+async def test_four_stores_go_on_if_two_are_lost_as_a_brief_cut_heals(
+    tmp_path: Path, is_the_leader: bool, restarted_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Nobody has been left out yet, so no write can have been acknowledged by just four."""
+    monkeypatch.setattr(left_out, "PATIENCE_S", math.inf)  # The cut is brief on any machine.
+    async with running_voters(tmp_path, 6) as farm:
+        leader, follower, other, holder, *laggards = await farm.whole()
+        survivor, lost = (leader, follower) if is_the_leader else (follower, leader)
+        await farm.write(leader, "before")
+        revert = farm.snapshot(survivor, is_noticed=False)
+        farm.cut_off(laggards)
+        assert not await farm.try_to_write([leader], "unconfirmed")
+        await farm.kill(lost, other, *[survivor][:restarted_count])
+        await (farm.start(survivor) if restarted_count else revert())
+        farm.cut_off([])
+        await farm.write(survivor, "later", RESUMPTION_S)
+        assert await farm.entries(holder) == ["before", "unconfirmed", "later"]
+
+
+async def test_four_stores_answer_alone_only_once_no_unnoticed_revert_can_hide_that_from_them(
+    tmp_path: Path,
+) -> None:
+    """A read must wait too, or it would show a write that can still be undone."""
+    async with running_voters(tmp_path, 6) as farm:
+        leader, *followers = await farm.whole()
+        epoch, unaware_at_s = farm.report(leader).head, time.monotonic()
+        farm.cut_off(followers[-2:])
+        writing = asyncio.create_task(farm.write(followers[0], "on four disks", RESUMPTION_S))
+        await until(lambda: farm.report(leader).head != epoch)
+        reads = await asyncio.gather(*map(farm.entries, followers[:3]))
+        assert reads == [["on four disks"]] * 3
+        assert time.monotonic() - unaware_at_s > left_out.LONGEST_UNNOTICED_REVERT_S
+        await writing
+        assert not any(farm.report(name).blames for name in followers[:3])
+        assert farm.report(followers[0]).left_out == {*followers[-2:]}
+
+        farm.cut_off([])
+        await until(lambda: not any(farm.report(name).left_out for name in farm.names))
+
+
+async def lose_two_as_a_long_cut_heals(
+    farm: Voters, is_a_write_undone: bool, restarts: bool
+) -> tuple[str, str]:
+    """The disks and memories of the four that are left are alike, whether or not it is undone.
+
+    Gives one of those four, and one of the lost two.
+    """
+    leader, holder, reverted, other, *laggards = await farm.whole()
     farm.cut_off(laggards)
     await farm.write(leader, "before")
     await asyncio.sleep(2 * LAPSE_S)
-    reverts = [farm.snapshot(name, is_noticed=False) for name in (reverted, restarted)]
+    reverts = [farm.snapshot(name, is_noticed=False) for name in (reverted, other)]
     if is_a_write_undone:
         await farm.write(leader, "forgotten")
     farm.cuts = {frozenset(pair) for pair in itertools.combinations(farm.names, 2)}
     if is_a_write_undone:
         await asyncio.gather(*(revert() for revert in reverts))
-    await farm.kill(restarted)
-    await farm.start(restarted)
+    if restarts:
+        await farm.kill(other)
+        await farm.start(other)
     farm.cut_off([leader, holder])
-    return await farm.entries(reverted, RESUMPTION_S)
+    return reverted, holder
 
 
-async def test_four_stores_go_on_if_one_restarts_and_two_are_lost_as_a_long_cut_heals(
-    tmp_path: Path,
-) -> None:
+async def test_four_stores_go_on_if_two_are_lost_as_a_long_cut_heals(tmp_path: Path) -> None:
     async with running_voters(tmp_path, 6) as farm:
-        assert await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=False) == ["before"]
+        left, _ = await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=False, restarts=False)
+        assert await farm.entries(left, RESUMPTION_S) == ["before"]
 
 
 @pytest.mark.xfail(reason="it looks like the case above", raises=AssertionError, strict=True)
+async def test_two_short_reverts_at_one_moment_lose_nothing_to_two_laggards(tmp_path: Path) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        left, _ = await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=True, restarts=False)
+        with contextlib.suppress(TimeoutError):
+            assert "forgotten" in await farm.entries(left, RESUMPTION_S)
+
+
 async def test_a_short_revert_beside_an_old_disk_loses_nothing_to_two_laggards(
     tmp_path: Path,
 ) -> None:
     async with running_voters(tmp_path, 6) as farm:
-        with contextlib.suppress(TimeoutError):
-            assert "forgotten" in await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=True)
+        left, lost = await lose_two_as_a_long_cut_heals(farm, is_a_write_undone=True, restarts=True)
+        with pytest.raises(TimeoutError):
+            await farm.entries(left, RESUMPTION_S)
+        assert any(f"only {left} vouches" in farm.report(name).detail for name in farm.names)
+        farm.cuts = {pair for pair in farm.cuts if lost not in pair}
+        assert await farm.entries(left, RESUMPTION_S) == ["before", "forgotten"]
+        assert not farm.set_aside_files()
 
 
 async def test_a_short_revert_beside_an_empty_disk_loses_nothing_to_two_laggards(

@@ -153,7 +153,7 @@ class Voters:
         """
         voter, saved = self.voters[name], self.folder / f"snapshot-of-{name}"
         role, sequence = voter.role, voter.copy.sequence
-        witnesses = copy.deepcopy(voter.greeter._witnesses)
+        witnesses, left_out = copy.deepcopy((voter.greeter._witnesses, voter.greeter.left_out))
         assert role is not None
         with contextlib.closing(sqlite3.connect(voter.copy.path)) as database:
             database.execute("VACUUM INTO ?", [str(saved)])
@@ -164,6 +164,7 @@ class Voters:
                 saved.replace(voter.copy.path)
                 await voter.copy.open()
                 voter.copy.sequence, voter._held = sequence, None
+                voter.greeter.left_out = left_out
                 parts = (voter.copy, voter._caller, voter.greeter)
                 if isinstance(role, Leader):
                     voter.role = Leader(role.members, *parts, unfinished=b"")

@@ -117,6 +117,7 @@ class Batch(Struct, frozen=True, array_like=True):
     sequence: int  # its place in the epoch, from 1
     key: str  # tells it from any other that is proposed for that place
     calls: bytes  # the requests of each call, encoded
+    left_out: frozenset[str] = frozenset()  # see storage/ledger/left_out.py
 
 
 class Reply(Struct, frozen=True):
@@ -153,6 +154,7 @@ class Report(Struct, frozen=True):
     is_sure: bool = False  # see storage/ledger/quorum.py
     hears: frozenset[str] = frozenset()  # the voters that it is in touch with
     write_s: float = 0.0  # how long its disk has lately taken for a write to the ledger
+    left_out: frozenset[str] = frozenset()  # by the last batch that it has applied
 
     @property
     def nearly_full(self) -> bool:

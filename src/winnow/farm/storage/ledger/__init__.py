@@ -6,6 +6,7 @@ quorum.py           which stores may go on without the others. Start reading her
 voter.py            when a store may vote
 leader.py           how a call is committed
 follower.py         the other stores' part in that
+left_out.py         when four stores may acknowledge a write without a fifth
 epochs.py           how a new leader or list of voters is put in place
 convener.py         when that is done, and by whom
 arrival.py          what a store that starts may enter in the record of members

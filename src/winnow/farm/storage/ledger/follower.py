@@ -13,6 +13,7 @@ from winnow.farm.storage.access.calls import Batch, Caller, Epoch, LedgerCall, R
 from winnow.farm.storage.access.interface import UnavailableError, UnknownOutcomeError
 from winnow.farm.storage.ledger.copy import Copy
 from winnow.farm.storage.ledger.greeter import Greeter
+from winnow.farm.storage.ledger.left_out import LeftOut
 from winnow.farm.storage.ledger.watchdog import pulse
 
 LOOK_EVERY_S = 0.25
@@ -42,21 +43,25 @@ class LeaderOrder(Struct, frozen=True):
     agreed: int = 0  # the last batch to which the follower's answer was that of a quorum
     has_diverged: bool = False
     is_left_behind: bool = False
+    is_held_up: bool = False  # calls are waiting for a fifth store, which is not the leader's fault
 
 
 class FollowerReceipt(Struct, frozen=True):
     sequence: int  # of the last batch that the follower has applied
     hashes: dict[str, bytes]  # of its answer to each batch that it has just applied, by key
     holds: str  # the key of the batch that it holds for the next place
+    needs: frozenset[str] = frozenset()  # a write may lack only one of these (see left_out.py)
 
 
-def apply(copy: Copy, batches: Sequence[Batch]) -> list[tuple[Reply, bytes]]:
+def apply(copy: Copy, left_out: LeftOut, batches: Sequence[Batch]) -> list[tuple[Reply, bytes]]:
     """Applies decided batches with one sync, and gives the answer to each, with its hash.
 
     That blocks the whole process, so a store whose disk hangs falls silent and counts as lost.
     """
     decoded = (_calls_decoder.decode(batch.calls) for batch in batches)
     replies = copy.apply([[request for call in calls for request in call] for calls in decoded])
+    for batch in batches:
+        left_out.learn(batch.left_out, time.monotonic())
     return [(reply, hashlib.sha256(msgspec.msgpack.encode(reply)).digest()) for reply in replies]
 
 
@@ -72,7 +77,7 @@ class Follower:
         self._caller = caller
         self._greeter = greeter
         self._agreed = copy.sequence
-        self._confirmed_at_s = self._let_down_at_s = -math.inf
+        self._confirmed_at_s = self._let_down_at_s = self._held_up_at_s = -math.inf
         self._failure: Exception | None = None
         self._has_ended = False
 
@@ -111,7 +116,8 @@ class Follower:
         try:
             return await self._caller.ask(leader, "call", call, Reply, COMMIT_S)
         except UnknownOutcomeError:
-            if self.is_confirmed:  # so it was not for want of a quorum
+            was_held_up = time.monotonic() - self._held_up_at_s < COMMIT_S
+            if self.is_confirmed and not was_held_up:  # so it was not for want of other stores
                 self._let_down_at_s = time.monotonic()
             raise
 
@@ -124,13 +130,18 @@ class Follower:
             self._failure = error
             self._has_ended = True
             raise UnavailableError(f"it has stopped following: {error!r}") from error
-        return FollowerReceipt(self._copy.sequence, hashes, self.held.key if self.held else "")
+        voters = frozenset(store.name for store in self._caller.members.voters)
+        needs = voters - self._greeter.left_out.settled(time.monotonic())
+        holds = self.held.key if self.held else ""
+        return FollowerReceipt(self._copy.sequence, hashes, holds, needs)
 
     def _carry_out(self, order: LeaderOrder) -> dict[str, bytes]:
         if order.has_diverged:
             raise DivergedError("its copy of the ledger differs from that of a quorum")
         if order.is_left_behind:
             raise LeftBehindError("it has missed more writes than the leader keeps")
+        if order.is_held_up:
+            self._held_up_at_s = time.monotonic()
         if order.agreed > self._agreed:
             self._agreed, self._confirmed_at_s = order.agreed, time.monotonic()
         held, hashes = self.held, {}
@@ -138,7 +149,8 @@ class Follower:
         if not all(batch.calls for batch in batches):
             return {}  # It has restarted since it held that one. Its receipt tells the leader so.
         if batches:
-            for batch, (_, reply_hash) in zip(batches, apply(self._copy, batches), strict=True):
+            answers = apply(self._copy, self._greeter.left_out, batches)
+            for batch, (_, reply_hash) in zip(batches, answers, strict=True):
                 hashes[batch.key] = reply_hash
             self.held = None
         # It never holds two batches for one place, so that no two can be decided for it.

@@ -13,6 +13,7 @@ from winnow.farm.config import StoreAddress
 from winnow.farm.runtime.ticks import next_tick
 from winnow.farm.storage.access.calls import Caller, Epoch
 from winnow.farm.storage.access.interface import StoreError, UnavailableError
+from winnow.farm.storage.ledger.left_out import LeftOut
 from winnow.farm.storage.ledger.witnesses import Greeting, WentBackError, Witnesses
 
 # Each of two stores greets the other this often, and is answered in kind.
@@ -31,6 +32,7 @@ class Greeter:
     def __init__(self, own: StoreAddress, caller: Caller) -> None:
         self.name = own.name
         self.went_back: WentBackError | None = None  # why it has ceased to be sure, if it was that
+        self.left_out = LeftOut()  # which outlasts an epoch too
         self._own = own
         self._caller = caller
         self._witnesses: Witnesses | None = None

@@ -1,10 +1,10 @@
 """The one rule that says which stores may go on without the others. It does no I/O.
 
-A write is acknowledged by a quorum of four voters. On five voters, a ledger may also end in writes
-that an earlier release acknowledged by three, and nothing marks those. So all that is known of a
-write is that it is on a majority of the disks. A quorum may start a new epoch if every majority
-includes one of them whose disk is sound. A store is *sure* if it has run without a break since it
-caught up. Any other is *in doubt*, and two of those may have bad disks. So the rule is
+A write is acknowledged by at least a quorum of four voters. On five voters, a ledger may also end
+in writes that an earlier release acknowledged by three, and nothing marks those. So all that is
+known of a write is that it is on a majority of the disks. A quorum may start a new epoch if every
+majority includes one of them whose disk is sound. A store is *sure* if it has run without a break
+since it caught up. Any other is *in doubt*, and two of those may have bad disks. So the rule is
 
     absent stores + the stores in doubt, but two at most  <  a majority
 
@@ -17,6 +17,10 @@ caught up. Any other is *in doubt*, and two of those may have bad disks. So the 
 Besides, at most two voters may be missing, and one whose ledger is empty or damaged is missing
 until it has caught up. So two of the others have acknowledged each write, and one of them may have
 forgotten it without knowing, as a VM does that is reverted with its memory.
+
+The other one may have an old disk. That matters only if just four stores acknowledged the write,
+and each of those knows which two were left out (see left_out.py). So four stores also wait if one
+of them has left out two of the others, and the fourth is in doubt.
 
 A replaced machine may come back with any disk, and knows nothing of its successor. Nor does a voter
 that was away. Three such machines and two bad disks could go on under an old list. So a new list is
@@ -75,6 +79,11 @@ def obstacle(members: Members, reports: Mapping[str, Report]) -> str | None:
         voters[:former_count], heads, sure
     ):
         return reason
+    for name in sorted(sure):
+        partners = set(voters) - reports[name].left_out - {name}
+        if not partners & sure and len(partners & heads.keys()) < BAD_DISKS:
+            absent = ", ".join(sorted(partners - heads.keys()))
+            return f"only {name} vouches for the last writes: waiting for {absent}"
     fit = {name: head for name, head in heads.items() if not reports[name].is_unfit}
     if len(fit) < members.quorum:
         others = ", ".join(name for name in voters if name not in fit)

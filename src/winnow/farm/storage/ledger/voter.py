@@ -119,6 +119,7 @@ class Voter:
             blames=self._blamed_leader(),
             is_sure=is_sure,
             hears=self.greeter.in_touch,
+            left_out=self.greeter.left_out.names,
         )
 
     def _blamed_leader(self) -> str:
