@@ -8,6 +8,8 @@ from msgspec import structs
 
 from bench.storage.rig import until
 from tests.farm.storage.ledger.voters import Voters, running_voters
+from winnow.farm.config import Access
+from winnow.farm.storage.access.calls import Epoch
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.storage.access.members import with_a_new_identity
 from winnow.farm.storage.ledger.epochs import decree
@@ -36,6 +38,43 @@ async def replace_two_while_store4_is_down(farm: Voters, is_declared_erased: boo
     await until(lambda: (it := farm.report("store5")).is_whole or "for store4" in it.detail)
 
 
+async def bring_back_the_old_machines(farm: Voters, is_declared_erased: bool) -> Access:
+    """Leaves five stores running, whose disks and files are all from before the replacements.
+
+    Gives the farm's true configuration.
+    """
+    first, folder = farm.access, farm.folder
+    await farm.write("store1", "before")
+    await farm.kill("store1", "store2")
+    for name in ("store1", "store2"):
+        shutil.copytree(folder / name, folder / f"old-{name}")
+    await farm.start("store1", "store2")
+    await farm.whole()
+    await replace_two_while_store4_is_down(farm, is_declared_erased)
+    await farm.write("store1", "acknowledged")
+
+    # Two disks may be bad, and that of a new machine is one of them until its store is whole.
+    old_disks = ["store1", "store2"] if farm.report("store5").is_whole else ["store1"]
+    await farm.kill(*farm.voters)
+    for name in (*old_disks, "store5", "store6"):
+        shutil.move(folder / name, folder / f"true-{name}")
+    for name in (*old_disks, "store6"):
+        shutil.move(folder / f"old-{name}", folder / name)
+    latest, farm.access = farm.access, first
+    await farm.start("store1", "store2", "store4", "store5", "store6")
+    return latest
+
+
+async def bring_back_the_true_machines(farm: Voters, latest: Access) -> None:
+    await farm.kill("store5", "store6")
+    for name in ("store5", "store6"):
+        shutil.rmtree(farm.folder / name)
+        shutil.move(farm.folder / f"true-{name}", farm.folder / name)
+    farm.access = latest
+    await farm.start("store3", "store5", "store6")
+    await farm.whole()
+
+
 TAKES_THE_OPERATORS_WORD = pytest.mark.xfail(
     reason="to these five it looks like a power cut", raises=pytest.fail.Exception, strict=True
 )
@@ -48,35 +87,25 @@ async def test_two_old_machines_make_no_quorum_with_two_old_disks_and_a_store_th
     tmp_path: Path, is_declared_erased: bool
 ) -> None:
     async with running_voters(tmp_path, 6) as farm:
-        first = farm.access
-        await farm.write("store1", "before")
-        await farm.kill("store1", "store2")
-        for name in ("store1", "store2"):
-            shutil.copytree(tmp_path / name, tmp_path / f"old-{name}")
-        await farm.start("store1", "store2")
-        await farm.whole()
-        await replace_two_while_store4_is_down(farm, is_declared_erased)
-        await farm.write("store1", "acknowledged")
-
-        # Two disks may be bad, and that of a new machine is one of them until its store is whole.
-        old_disks = ["store1", "store2"] if farm.report("store5").is_whole else ["store1"]
-        await farm.kill(*farm.voters)
-        for name in (*old_disks, "store5", "store6"):
-            shutil.move(tmp_path / name, tmp_path / f"true-{name}")
-        for name in (*old_disks, "store6"):
-            shutil.move(tmp_path / f"old-{name}", tmp_path / name)
-        latest, farm.access = farm.access, first
-        await farm.start("store1", "store2", "store4", "store5", "store6")
+        latest = await bring_back_the_old_machines(farm, is_declared_erased)
         with pytest.raises(TimeoutError):
             await farm.entries("store4", within_s=10)
+        await bring_back_the_true_machines(farm, latest)
+        assert await farm.entries("store5") == ["before", "acknowledged"]
 
-        await farm.kill("store5", "store6")
-        for name in ("store5", "store6"):
-            shutil.rmtree(tmp_path / name)
-            shutil.move(tmp_path / f"true-{name}", tmp_path / name)
-        farm.access = latest
-        await farm.start("store3", "store5", "store6")
+
+async def test_the_epochs_of_machines_that_were_wrongly_declared_erased_undo_no_write(
+    tmp_path: Path,
+) -> None:
+    async with running_voters(tmp_path, 6) as farm:
+        latest = await bring_back_the_old_machines(farm, is_declared_erased=True)
         await farm.whole()
+        # As if they had tried to start a great many epochs.
+        farm.voters["store4"].copy.reserve(Epoch(number=10_000))
+        await farm.kill(*farm.voters)
+        await farm.start("store1", "store2", "store4", "store5", "store6")
+        await farm.whole()
+        await bring_back_the_true_machines(farm, latest)
         assert await farm.entries("store5") == ["before", "acknowledged"]
 
 

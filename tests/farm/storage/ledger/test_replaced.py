@@ -172,6 +172,27 @@ async def test_an_old_machine_does_not_start_an_epoch_without_the_last_writes(
     assert not old.has_taken_part()
 
 
+async def test_one_store_whose_file_declares_a_machine_erased_keeps_that_machine_out(
+    six: Rig,
+) -> None:
+    """No disk that runs knows of the replacement, so the five would pass for the farm."""
+    await save_things(six)
+    await six.kill(*six.stores)
+    old = OldMachine(six, "store1")
+    shutil.move(six.farm.folder_of("store1"), old.disk)
+    give_a_new_host(six, "store1")
+    six.reconfigure(sole=(six.farm.config().store.access.stores[0].identity,))
+    six.start("store2")
+    await six.wait_for(lambda report: report.head is not None, "store2")
+    running = ("store2", "store3", "store4", "store5")
+    shutil.copy(old.config, six.farm.config_folder / STORE_FILE)
+    six.start(*running[1:])
+    with old.running():
+        await until(lambda: "has its place" in old.log.read_text() or old.has_taken_part())
+        assert not old.has_taken_part()
+        await six.wait_for(lambda report: "waiting for store1, store6" in report.detail, *running)
+
+
 async def test_an_old_machine_of_five_neither_stands_in_nor_starts_an_epoch(rig: Rig) -> None:
     """In the end two disks are empty, and the others have lost their lists of the stores."""
     old = await replace(rig, "store1")

@@ -2,7 +2,8 @@
 
 Only a machine that a change brings in enters that change. Any other store may be restarted at any
 time, by a crash for example. From its file it takes only what the operator has said of the present
-members: their zones, and which are erased.
+members: their zones, and which are erased. It enters the successor of an erased voter too, so that
+it never counts the old machine, even if that runs and its own disk is from before the change.
 
 A store with an empty disk cannot tell by itself which of the two it is, so it asks the voters.
 
@@ -65,7 +66,9 @@ async def members_to_start_with(
         await _require_to_be_reached_at(own, config.listen)
     new_voters = {it.name for it in changed.voters} - {it.name for it in farm.voters}
     if not (is_new or name in new_voters):
-        present = tuple(filter(farm.has_issued, listed.stores))
+        places = {it.name for it in farm.voters}
+        heirs = (it for it in proposed.stores if it.name in places and it.identity in listed.sole)
+        present = (*filter(farm.has_issued, listed.stores), *heirs)
         changed = farm.merged_with(Members(present, sole=listed.sole, removed=listed.removed))
     changed = _with_the_gaps_filled(changed, listed, own)
     if changed.has_moved_from(own):

@@ -33,7 +33,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mappin
 from functools import partial
 from typing import TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.runtime.tasks import stop
@@ -65,6 +65,9 @@ from winnow.farm.storage.ledger.quorum import (
 # killed by its watchdog.
 STEP_S = math.inf
 SILENT_REPORTS = 3
+# An epoch that changes the voters skips so many numbers. Machines that were wrongly declared erased
+# may start epochs under the old list, and none of those must outrank it.
+NUMBERS_OF_A_LIST = 10**6
 
 Result = TypeVar("Result")
 
@@ -174,6 +177,8 @@ async def start_epoch(
     if refusal and any(store.identity not in former for store in stores):
         raise UnavailableError(refusal)
     epoch = _epoch_after(fenced, fence, former if refusal else members.voters_identities)
+    if former and epoch.voters != former:
+        epoch = structs.replace(epoch, number=epoch.number + NUMBERS_OF_A_LIST)
     best = None if backup else most_advanced(heads)
     source: Snapshots
     unfinished = b""
