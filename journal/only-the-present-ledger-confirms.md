@@ -42,7 +42,9 @@ That left a wrong answer: on a farm whose ledgers were all lost, a revoked token
 
 A revocation is for good, and their order does not matter, so to add one again is always right, and no rule of the quorum changes. The coordinator that takes a revocation syncs its file before it answers, unless its disk takes over a second. The same rule covers `--go-on`, and a backup of 984b4db8.
 
-**What is left.** If the coordinators' folders are lost too, the farm has just the bytes of a new one, and nothing can tell. And the stores, or a coordinator with a new disk, know of a lost revocation only once one that remembers has started. `restore` still insists on new secrets, since it cannot see the coordinators' disks.
+[A later fix](bugs/a-revocation-was-lost-with-every-disk.md) narrowed what follows.
+
+**What was left.** If the coordinators' folders are lost too, the farm has just the bytes of a new one, and nothing can tell. And the stores, or a coordinator with a new disk, know of a lost revocation only once one that remembers has started. `restore` still insists on new secrets, since it cannot see the coordinators' disks.
 `test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_disk` runs it on a real farm.
 
 ## Certificates

@@ -715,6 +715,23 @@ async def test_a_machine_that_was_revoked_after_the_backup_stays_revoked(
     assert list(page.entries) == [b"w1-aaaaaa", b"w1-bbbbbb"]
 
 
+@pytest.mark.parametrize("is_the_same_farm", [True, False])
+async def test_a_backup_that_does_not_name_its_farm_needs_new_secrets_only_on_that_farm(
+    rig: Rig, tmp_path: Path, is_the_same_farm: bool
+) -> None:
+    saved, access = tmp_path / "saved", rig.farm.config().store.access
+    await submit(rig, a_trace(0), "key")
+    await back_up(access, saved)
+    (saved / "secrets.sha256").unlink()  # as in a backup of 984b4db8
+    if is_the_same_farm:
+        await lose_every_disk(rig)
+        with pytest.raises(BadInputError, match="--rotate-secrets"):
+            await restore(access, saved, may_replace=True)
+    else:
+        async with running_stores(tmp_path / "another") as another:
+            assert not (await restore(another.farm.config().store.access, saved, False)).missing
+
+
 async def test_secrets_that_were_rotated_before_the_ledger_was_lost_are_doubted_too(
     rig: Rig, tmp_path: Path
 ) -> None:

@@ -272,7 +272,22 @@ def test_new_work_is_refused_by_a_coordinator_to_which_three_blob_ports_are_sile
         wait_until(is_refused, 60)
 
 
-def test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_disk() -> None:
+@pytest.mark.parametrize(
+    "kept",
+    [
+        "a coordinator's folder",
+        "the configuration's folder",
+        pytest.param(
+            "only the files that `configure` wrote",
+            marks=pytest.mark.xfail(
+                reason="these are the bytes of a new farm", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_disk(
+    kept: str,
+) -> None:
     with local_farm(workers=0, coordinators=1) as rig:
         config = rig.farm.config()
         access = config.new_worker_access()
@@ -290,10 +305,17 @@ def test_a_revoked_token_and_key_stay_revoked_though_every_store_has_lost_its_di
         nodes = rig.farm.nodes()
         rig.farm.retire(nodes)
         for node in nodes:
-            if node.role == "store":
+            if node.role == "store" or kept != "a coordinator's folder":
                 shutil.rmtree(rig.farm.folder_of(node.name))
         # With this file, the coordinator would first wait for `winnow stores --go-on`.
-        next(rig.farm.folder.glob("nodes/*/ledger-floor-*")).unlink()
+        for floor in rig.farm.folder.glob("nodes/*/ledger-floor-*"):
+            floor.unlink()
+        if kept == "the configuration's folder":  # The stores need no coordinator to tell them.
+            rig.farm.start([node for node in nodes if node.role == "store"])
+            wait_until(lambda: "has been revoked" in asyncio.run(refusal_of_the_key()), 60)
+        else:
+            for copy in rig.farm.config_folder.glob("revoked-*"):
+                copy.unlink()
         asyncio.run(readiness.bring_up(rig.farm, nodes))
 
         assert _is_let_in(rig.client) and not _is_let_in(rig.new_client(config.token("read")))

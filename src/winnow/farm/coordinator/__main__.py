@@ -88,7 +88,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         ]
         if listener is not None:
             for log in (context.tokens.log, coordinator.roster.revocations):
-                log.remember_in(folder, config.access.farm_id)
+                log.remember_in([folder, config_path.parent], config.access.farm_id)
             pem = _write_identity(config.identity, folder) if config.identity else None
             logger.info("coordinator %s listens at %s", session, listener.getsockname())
             duties += [

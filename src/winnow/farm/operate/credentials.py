@@ -82,7 +82,9 @@ async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: 
     present = await _read_the_farm(access, backup)
     folder = source if source.is_dir() else source.parent
     noted, has_writes = _words_in(folder / _SECRETS_FILE), _first_append(backup, EMPTY) is not None
-    is_lost = has_writes and access.farm_id in noted and not present.has_every_revocation
+    is_an_old_backup = not noted and (folder / "ledger.sqlite").exists()
+    is_this_farms = access.farm_id in noted or (is_an_old_backup and _has_voters_of(access, backup))
+    is_lost = has_writes and is_this_farms and not present.has_every_revocation
     if is_lost and not keeps_secrets:
         _require_secrets_newer_than_the_loss(access, folder)
     with contextlib.suppress(OSError):  # it says nothing of the next loss
@@ -92,6 +94,14 @@ async def carry_over(access: Access, backup: Copy, source: Path, keeps_secrets: 
     _append(backup, tokens.LOG, tokens.entries_for_a_restore(present.tokens, known, keeps_tokens))
     known, _ = _entries_in(backup, REVOKED_LOG)
     _append(backup, REVOKED_LOG, sorted({*present.revoked_machines} - {*known}))
+
+
+def _has_voters_of(access: Access, backup: Copy) -> bool:
+    """An old backup does not name its farm. If all voters were replaced, it may be this one."""
+    voters = backup.head.epoch.voters if backup.head else ()
+    return all(store.is_a_replacement for store in access.voters) or any(
+        voter.startswith(store.issued_identity) for store in access.voters for voter in voters
+    )
 
 
 def _append(copy: Copy, log: str, entries: list[bytes]) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock
@@ -11,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.farm.bugs.failures import failure, save
-from tests.farm.frontend.api.served import WITH_AN_OPERATOR, Served
+from tests.farm.frontend.api.served import WITH_AN_OPERATOR, Served, served
 from tests.farm.frontend.api.test_app import CAMPAIGN, TRACE
 from tests.farm.frontend.web.test_pages import command_at
 from tests.farm.machines import test_pools
@@ -20,9 +21,11 @@ from tests.fixes.toy_builds import toy_build
 from winnow.farm.bugs.records import BugEdit, FixCheck, ReplayRequest
 from winnow.farm.client import Client
 from winnow.farm.config import Token
+from winnow.farm.records import revocations
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.machines import revocation_files
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 
@@ -62,6 +65,28 @@ def test_a_repeated_revocation_succeeds_and_spares_a_new_token_of_that_name(farm
     Client([farm.url], "a").make_token("ci", "submit", SECRET)
     assert revoke() == 200
     assert Client([farm.url], SECRET).submit(TRACE).job
+
+
+def test_a_revocation_is_answered_only_once_a_slow_disk_has_the_coordinators_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    synced: list[Path] = []
+
+    def sync_slowly(folder: Path) -> None:
+        time.sleep(2)
+        synced.append(folder)
+
+    def with_files(log: str) -> revocation_files.RevocationFiles:
+        return revocation_files.RevocationFiles(log, "farm", [tmp_path])
+
+    monkeypatch.setattr(revocation_files, "sync_folder", sync_slowly)
+    monkeypatch.setattr(revocations, "RevocationFiles", with_files)
+    with served(tokens=WITH_AN_OPERATOR) as farm:
+        client = Client([farm.url], "a")
+        client.revoke_token("viewer")
+        assert len(synced) == 1
+        client.revoke_machine("node-000012")
+        assert len(synced) > 1
 
 
 def test_a_coordinator_that_cannot_read_the_ledger_calls_no_new_token_wrong(

@@ -59,6 +59,7 @@ async def revoke_token(farm: Farm, admin: Admin, own: Own, token: Named, key: Ke
     await farm.tokens.revoke(
         token.name, admin.name, None if admin.is_operator else admin.team, shut_out, key
     )
+    await _revocations_are_saved(farm)
     return _listing(own)
 
 
@@ -129,7 +130,13 @@ async def forget_missing(farm: Farm, admin: Operator) -> WorkerListing:
 async def revoke_machine(farm: Farm, admin: Operator, machine: Named) -> WorkerListing:
     """Shut a machine's key out for good, within seconds. Name its identity, or its host."""
     await farm.coordinator.roster.revoke(machine.name)
+    await _revocations_are_saved(farm)
     return await list_workers(farm)
+
+
+async def _revocations_are_saved(farm: Farm) -> None:
+    for log in (farm.tokens.log, farm.coordinator.roster.revocations):
+        await log.files.saved()
 
 
 def _info(holder: TokenHolder) -> TokenInfo:

@@ -403,7 +403,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         config.access = msgspec.json.decode(listed, type=Members).applied_to(config.access)
     (address,) = (store for store in config.access.stores if store.name == name)
     host, port = config.listen or address.host, address.blob_port
-    gatekeeper, quotas = Gatekeeper(config.access, address), DiskQuotas(folder / "quotas")
+    gatekeeper = Gatekeeper(config.access, address, [folder, config_path.parent])
+    quotas = DiskQuotas(folder / "quotas")
     async with contextlib.AsyncExitStack() as stack:
         stores = await stack.enter_async_context(remote_stores(config.access))
         members = following_the_launcher(stores, folder, config.access.farm_id)

@@ -19,7 +19,8 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -36,6 +37,7 @@ from winnow.farm.storage.access.calls import Caller, LedgerCall, Read, Reply, Wr
 from winnow.farm.storage.access.interface import EMPTY, StoreError
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.machines.keys import REVOKED_LOG, Revoked, machine_proved_by
+from winnow.farm.storage.machines.revocation_files import RevocationFiles
 
 READ_EVERY_S = 2.0
 RETRY_S = 0.2
@@ -58,11 +60,14 @@ class NotAdmittedError(Exception):
 class Gatekeeper:
     """Decides which workers may connect to one store, for its files and for its NATS messaging."""
 
-    def __init__(self, access: Access, store: StoreAddress) -> None:
+    def __init__(self, access: Access, store: StoreAddress, folders: Iterable[Path] = ()) -> None:
+        """In `folders` it keeps the revocations, in case the ledger loses them."""
         self.members: Callable[[], Members] = lambda: Members.of(access)
         self._access = access
         self._store = store
+        self._files = RevocationFiles(REVOKED_LOG, access.farm_id, folders)
         self._revoked = Revoked()
+        self._revoked.read(self._files.known)
         self._read_s = -math.inf
         self._checks_due = 0
         self._barred_until_s: dict[str, float] = {}  # from the bus, for sending too much
@@ -89,6 +94,7 @@ class Gatekeeper:
         call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
         source = random.choice(self.members().voters)
         known: tuple[tuple[int, bytes], ...] = ()
+        entries: list[bytes] = []
         failed = []
         async with contextlib.aclosing(Caller(self._access)) as caller:
             while True:
@@ -109,8 +115,10 @@ class Gatekeeper:
                 failed.clear()
                 if reply.answers[0].found != known:
                     known, self._checks_due = reply.answers[0].found, CHECKS_AFTER_A_REVOCATION
-                    for _, record in known:
-                        self._revoked.read(msgspec.msgpack.decode(record, type=Write).entries)
+                    writes = (msgspec.msgpack.decode(record, type=Write) for _, record in known)
+                    entries = [entry for write in writes for entry in write.entries]
+                    self._revoked.read(entries)
+                self._files.keep(entries)
                 self._read_s = asked_s
                 await next_tick(READ_EVERY_S)
 
