@@ -24,7 +24,7 @@ SAVE_WITHIN_S = 10.0
 logger = logging.getLogger(__name__)
 
 
-class _File:
+class _KeptFile:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.entries: set[bytes] = set()
@@ -56,7 +56,7 @@ class _File:
 
 class RevocationFiles:
     def __init__(self, log: str, farm_id: str = "", folders: Iterable[Path] = ()) -> None:
-        self._files = [_File(folder / f"revoked-{log}-{farm_id}") for folder in {*folders}]
+        self._files = [_KeptFile(folder / f"revoked-{log}-{farm_id}") for folder in {*folders}]
         self.known: set[bytes] = {entry for file in self._files for entry in file.entries}
 
     def keep(self, entries: Iterable[bytes]) -> None:
