@@ -7,24 +7,27 @@ import os
 import socket
 import sys
 import uuid
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.coordinator.processes import FurtherProcesses, own_sessions
+from winnow.farm.coordinator.upgrading import stop_earlier_coordinators
 from winnow.farm.frontend.api.app import make_app
 from winnow.farm.frontend.api.connections import Server
 from winnow.farm.frontend.webhook import keep_announcing
 from winnow.farm.nights.checker import Checkers
 from winnow.farm.records.archive import archive_ended_jobs
+from winnow.farm.records.catalog import JobRow
 from winnow.farm.records.checkpoint import Checkpointer, load_checkpoint
 from winnow.farm.records.inventory import see_to_the_inventory
 from winnow.farm.runtime import expiry, service
 from winnow.farm.runtime.accepting import BACKLOG
 from winnow.farm.runtime.tasks import keep_running
 from winnow.farm.runtime.ticks import next_tick
-from winnow.farm.storage.access.client import connect
+from winnow.farm.storage.access.client import ReplicatedStorage, connect
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.ledger import ReplicatedLedger
 from winnow.minimize.search import Limits
@@ -56,7 +59,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         )
         coordinator.family.head = head
         coordinator.configured_names = tuple(each.name for each in config.coordinators)
-        coordinator.catalog.load_checkpoint = partial(load_checkpoint, storage)
+        coordinator.catalog.load_checkpoint = partial(_begin_to_read, storage)
         coordinator.plan_in_threads()
         coordinator.idle_for = next_tick
         sys.setswitchinterval(SWITCH_THREADS_EVERY_S)
@@ -103,6 +106,11 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         if config.retention_days is not None:
             duties.append(_keep_sweeping(coordinator, config.retention_days))
         await keep_running(*duties)
+
+
+async def _begin_to_read(storage: ReplicatedStorage) -> tuple[Iterator[list[JobRow]], int]:
+    await stop_earlier_coordinators(storage.ledger)
+    return await load_checkpoint(storage)
 
 
 async def _start_afresh_if_replaced(ledger: ReplicatedLedger, further: FurtherProcesses) -> None:
