@@ -202,6 +202,26 @@
           rm /run/{{ item }}.outdated
       loop: "{{ store_units }}"
 
+- name: Restart no coordinator while another is down
+  hosts: coordinators
+  become: true
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    # An earlier run may have left one that refuses its configuration, and that systemd keeps starting.
+    - name: See that each stays up which has the new version already
+      ansible.builtin.shell:
+        creates: "/run/{{ item }}.outdated"
+        cmd: |
+          set -e
+          sleep 5
+          pid=$(systemctl show --value --property MainPID {{ item }})
+          sleep 15
+          [ "$pid" -gt 0 ]
+          kill -0 "$pid"
+      loop: "{{ coordinator_units }}"
+      changed_when: false
+
 - name: Restart the coordinators, one at a time
   hosts: coordinators
   become: true
@@ -216,6 +236,7 @@
           systemctl restart {{ item }}
           pid=$(systemctl show --value --property MainPID {{ item }})
           sleep 15
+          [ "$pid" -gt 0 ]
           kill -0 "$pid"
           rm /run/{{ item }}.outdated
       loop: "{{ coordinator_units }}"

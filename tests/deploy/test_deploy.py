@@ -170,6 +170,38 @@ def test_a_playbook_that_was_interrupted_still_restarts_the_nodes_when_it_is_run
     assert not is_marked_after("new", switching + marking)
 
 
+@pytest.mark.parametrize("is_up", [False, True])
+def test_the_playbook_restarts_no_coordinator_while_another_is_down(
+    tmp_path: Path, is_up: bool
+) -> None:
+    """The first is as an earlier run has left it, and the second is still to be restarted."""
+    text = (DEPLOY / "ansible/farm.yml").read_text()
+    plays = [it for it in re.split(r"(?=^- name: )", text, flags=re.M) if "s: coordinators\n" in it]
+    (tmp_path / "play.yml").write_text(
+        re.sub(r"sleep \d+", "true", "".join(plays))
+        .replace("/run/", f"{tmp_path}/")
+        .replace("systemctl restart ", f"touch {tmp_path}/restarted-")
+        .replace("systemctl show --value --property MainPID ", f"cat {tmp_path}/")
+    )
+    for name, pid in (("c1", os.getpid() if is_up else 0), ("c2", os.getpid())):
+        (tmp_path / name).write_text(str(pid))
+    (tmp_path / "c2.outdated").touch()
+    facts = {"coordinator_units": ["{{ inventory_hostname }}"], "ansible_become": False}
+    (tmp_path / "hosts").write_text("[coordinators]\nc1\nc2\n")
+    command = [
+        "ansible-playbook",
+        "-i",
+        "hosts",
+        "-c",
+        "local",
+        "-e",
+        json.dumps(facts),
+        "play.yml",
+    ]
+    done = subprocess.run(command, cwd=tmp_path, stdin=subprocess.DEVNULL, capture_output=True)
+    assert (done.returncode == 0, (tmp_path / "restarted-c2").exists()) == (is_up, is_up)
+
+
 async def restart_by_the_playbook(rig: Rig, folder: Path, *names: str) -> None:
     """The task that restarts a store is run on real stores. Its `systemctl` asks this test."""
     text = (DEPLOY / "ansible/farm.yml").read_text()

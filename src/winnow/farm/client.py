@@ -153,6 +153,10 @@ class Client:
         options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
         return self._post("traces", trace, Receipt, key, priority=self.priority, **options)
 
+    def put_back(self, path: Path) -> None:
+        """Saves a file of a backup's blobs/ again, whatever its sort. It needs an operator."""
+        self._request(_Call("PUT", f"files/{path.name}", body=path))
+
     def start_campaign(self, request: shapes.CampaignRequest, key: str | None = None) -> list[str]:
         """Starts fuzzing runs on the farm's workers, and returns the id of each run's job."""
         self._send_bundles(request.target.bundles)

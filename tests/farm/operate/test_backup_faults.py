@@ -307,6 +307,46 @@ async def test_a_farm_that_has_only_listed_its_workers_is_unused(rig: Rig, tmp_p
         await restore(access, saved, may_replace=False)
 
 
+async def test_a_job_that_comes_after_the_last_check_still_stops_a_restore(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    access, decree, receipts = rig.farm.config().store.access, epochs.decree, list[Receipt]()
+    await back_up(access, tmp_path / "saved")
+
+    async def decree_after_a_submission(*arguments: Any) -> epochs.EpochStarted:
+        receipts.append(await submit(rig, a_trace(0), "key"))
+        return await decree(*arguments)
+
+    monkeypatch.setattr(epochs, "decree", decree_after_a_submission)
+    with pytest.raises(BadInputError, match="add --replace"):
+        await restore(access, tmp_path / "saved", may_replace=False)
+    async with rig.client() as storage:
+        assert (await patiently(partial(storage.ledger.read, f"job.{receipts[0].job}"))).appends
+
+
+async def test_a_backup_passes_over_a_store_that_takes_part_and_is_behind(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first store that is asked gives the copy that it had before the last submission."""
+    access, snapshot = rig.farm.config().store.access, calls.Caller.snapshot
+    await submit(rig, a_trace(0), "first")
+    async with contextlib.aclosing(calls.Caller(access)) as caller:
+        leader = caller.members.named(await rig.leader())
+        stale = [frame async for frame in caller.snapshot(leader, EMPTY)]
+    await submit(rig, a_trace(1), "second")
+    version = max(each.head.version for each in (await rig.reports()).values() if each.head)
+    asked: list[StoreAddress] = []
+
+    async def lagging(caller: calls.Caller, store: StoreAddress, at: int) -> AsyncIterator[bytes]:
+        asked.append(store)
+        frames = stale if store == asked[0] else [it async for it in snapshot(caller, store, at)]
+        for frame in frames:
+            yield frame
+
+    monkeypatch.setattr(calls.Caller, "snapshot", lagging)
+    assert (await back_up(access, tmp_path / "saved")).version >= version
+
+
 async def test_a_restore_does_not_take_a_farm_that_does_not_show_its_ledger_for_unused(
     rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -77,9 +77,8 @@ def test_a_farm_is_renewed_as_it_runs_and_after_an_expiry_and_keeps_its_tokens(
         rig = Rig(farm)
         rig.client.make_token("alice", "submit", "a" * 40)
         alice = rig.new_client("a" * 40)
-        assert "certificate of store6 expires on" in _winnow(
-            "stores", "--dir", tmp_path, status=None
-        )
+        warned = _winnow("stores", "--config", folder / "store.json", status=None)
+        assert all(f"of {it} expires on" in warned for it in ("store6", "coordinator2"))
         wait_until(lambda: "store6" in _expiries_in_the_metrics(rig), 90)
         assert _expiries_in_the_metrics(rig)["store6"] < time.time() + 3600
 

@@ -16,6 +16,7 @@ from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, PriorityOption, con
 from winnow.cli.output import Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.model.jobs import OPEN_STATES, Job, State
+from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import UNJUDGED
 from winnow.trace.saving import save
 from winnow.trace.words import counted
@@ -52,17 +53,30 @@ def submit(
     """Save a trace on the farm, and have it minimized.
 
     It prints the ids only once the trace is saved. WINNOW_URL and WINNOW_TOKEN say where the farm
-    is.
+    is. With an operator's token, it puts back any file of a backup's blobs/.
     """
-    from winnow.trace.file import parse_cover, read_trace_bytes
+    from winnow.trace.file import is_trace_file, parse_cover, read_trace_bytes
 
-    data = connect().fetch(str(trace)) if is_an_id(str(trace)) else read_trace_bytes(trace)
-    parse_cover(data, str(trace))
-    receipt = connect().submit(data, key, minimize, build or "", allow_duplicate)
+    try:
+        data = connect().fetch(str(trace)) if is_an_id(str(trace)) else read_trace_bytes(trace)
+        parse_cover(data, str(trace))
+        receipt = connect().submit(data, key, minimize, build or "", allow_duplicate)
+    except BadInputError:
+        if not _is_in_a_backup(trace) or (minimize and is_trace_file(trace)):
+            raise
+        connect().put_back(trace)  # a history, a build, a pack, or a trace that names one of those
+        finish(f"Put back {trace.name}.", {"trace": trace.name, "job": None, "key": key})
     text = f"Saved as trace {receipt.trace}."
     if receipt.job is not None:
         text += f"\nIts job is {receipt.job}; follow it with `winnow status {receipt.job} --wait`."
     finish(text, {"trace": receipt.trace, "job": receipt.job, "key": key})
+
+
+def _is_in_a_backup(path: Path) -> bool:
+    from winnow.trace.hashing import is_blob_id
+
+    place = path.absolute().parts[-3:-1]
+    return path.is_file() and is_blob_id(path.name) and place == ("blobs", path.name[:2])
 
 
 @app.command(

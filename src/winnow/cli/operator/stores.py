@@ -1,6 +1,7 @@
 """`winnow stores`, `backup` and `restore`, which talk to the stores and need no coordinator."""
 
 from collections.abc import Coroutine
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, NoReturn, TypeVar
 
@@ -8,7 +9,7 @@ import typer
 from msgspec.structs import asdict
 
 from winnow.cli.output import CommandError, Status, example, finish, note
-from winnow.farm.config import Access, AnyConfig, is_loopback, load_config
+from winnow.farm.config import Access, AnyConfig, CoordinatorConfig, is_loopback, load_config
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
 
@@ -62,6 +63,7 @@ def stores(
 
     It exits with 3 unless every store is whole, which means that it serves and lacks no data.
     """
+    from winnow.farm.operate.configure import COORDINATOR_FILE
     from winnow.farm.operate.lost_blobs import find_lost_blobs
     from winnow.farm.operate.readiness import (
         all_whole,
@@ -92,7 +94,8 @@ def stores(
     lost = run_on_the_stores(find_lost_blobs(access, give_up)) if can_search else []
     whole = is_each_whole and (give_up or not lost)
     risks, voter_count = risks_by_zone(access, reports), _committed_voters(access, reports)
-    advice = [*_advice(access, voter_count, folder), *_about_certificates(access)]
+    file = config or Path(folder or "", "config", COORDINATOR_FILE)
+    advice = [*_advice(access, voter_count, folder), *_about_certificates(access, file)]
     result = {
         "whole": whole,
         "stores": [
@@ -114,7 +117,7 @@ def stores(
         )
     elif lost and not give_up:
         lines.append(
-            "Put them back from a backup (docs/operations.md, How the stores are)."
+            "Put each back with `winnow submit BACKUP/blobs/XX/ID --no-minimize`."
             " If none has them, run this with --give-up."
         )
     if is_asked_to_give_up and not can_search:
@@ -138,15 +141,20 @@ def stores(
     finish("\n".join(lines), result, status)
 
 
-def _about_certificates(access: Access) -> list[str]:
+def _about_certificates(access: Access, file: Path) -> list[str]:
+    """A store's file lists no coordinators, so theirs is looked for beside it."""
+    from winnow.farm.operate.configure import COORDINATOR_FILE
     from winnow.farm.runtime import expiry
 
-    if access.authority is None:
-        return []
-    expiries = run_on_the_stores(
-        expiry.expiries_at({it.name: (it.host, it.blob_port) for it in access.stores})
-    )
-    expiries["the stores' authority"] = expiry.expiry_of(access.authority, of_any=True)
+    servers, expiries = dict[str, tuple[str, int]](), {}
+    if access.authority is not None:
+        servers = {it.name: (it.host, it.blob_port) for it in access.stores}
+        expiries["the stores' authority"] = expiry.expiry_of(access.authority, of_any=True)
+    for path in (file.with_name(COORDINATOR_FILE), file):
+        with suppress(BadInputError):
+            if (serving := load_config(path, CoordinatorConfig)).identity is not None:
+                servers |= {it.name: (it.host, it.port) for it in serving.coordinators}
+    expiries |= run_on_the_stores(expiry.expiries_at(servers))
     warnings = (expiry.warning_about(*each) for each in sorted(expiries.items()))
     return [f"{warning} ({expiry.ADVICE})." for warning in warnings if warning]
 

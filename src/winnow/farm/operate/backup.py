@@ -49,6 +49,7 @@ from winnow.farm.storage.access import restores
 from winnow.farm.storage.access.calls import Caller, Head, LedgerCall, Reply, as_in_use
 from winnow.farm.storage.access.client import connect
 from winnow.farm.storage.access.interface import (
+    ConflictError,
     DamagedError,
     NoSuchBlobError,
     StoreError,
@@ -193,19 +194,31 @@ class _Backup:
         )
 
     async def fetch_ledger(self) -> None:
-        """Brings the draft up to a store that has every write that has been acknowledged."""
+        """Brings the draft up to a store that has every write that has been acknowledged.
+
+        A store that takes part may still be far behind, so its copy counts only if it has got as
+        far as a call that the leader answers now.
+        """
         caller, draft = self._caller, self._draft
         reports = await caller.reports(caller.access.voters)
-        for store in caller.access.voters:
-            if store.name in reports and reports[store.name].is_confirmed:
-                fresh = await caller.ask(store, "call", LedgerCall(), Reply, within_s=5)
-                take = partial(draft.take, epoch=fresh.head.epoch)
+        heads = {name: it.head for name, it in reports.items() if it.is_confirmed and it.head}
+        failure: StoreError = UnavailableError(
+            "no storage quorum is running (`winnow stores` says why)"
+        )
+        for name in sorted(heads, key=lambda name: -heads[name].version):
+            store = caller.members.named(name)
+            try:
+                fresh = (await caller.ask(store, "call", LedgerCall(), Reply, within_s=5)).head
+                take = partial(draft.take, epoch=fresh.epoch, at_least=fresh.version)
                 draft.sequence = 0  # each epoch counts afresh
                 await send(partial(caller.snapshot, store), draft.head, take)
-                if draft.set_aside_names():
-                    raise BadInputError("the farm was taken back in time meanwhile: run this again")
-                return
-        raise UnavailableError("no storage quorum is running (`winnow stores` says why)")
+            except StoreError as error:
+                failure = error
+                continue
+            if draft.set_aside_names():
+                raise BadInputError("the farm was taken back in time meanwhile: run this again")
+            return
+        raise failure
 
     async def _list_blobs(self) -> list[str]:
         return [blob_id async for blob_id in self._blobs.list()]
@@ -324,15 +337,26 @@ async def restore(
         base = restores.draw_base()
         async with connect_blobs(access) as blobs:
             present, inherited = await _put_back(blobs, source, named, transfer, base)
-        if not may_replace:
-            await patiently(partial(_require_unused, access))
         await backup.open()
         with contextlib.closing(backup):
             await patiently(partial(credentials.carry_over, access, backup, source, keeps_secrets))
             wanted_again = named.wanted_again(present, transfer.version)
             backup.apply([[*wanted_again, restores.record_of(base, inherited)]])
-            await epochs.decree(access, backup)
+            await (epochs.decree(access, backup) if may_replace else _fill_unused(access, backup))
     return transfer
+
+
+async def _fill_unused(access: Access, backup: Copy) -> None:
+    """The stores go on only if they have taken no write since the check, up to their very stop."""
+    while True:
+        version = await patiently(partial(_require_unused, access))
+        with contextlib.suppress(ConflictError):
+            await epochs.decree(access, backup, version)
+            return
+        # That may have been one of the farm's own writes, which shows once it runs again.
+        with tempfile.TemporaryDirectory() as scratch:
+            async with connect(access, Path(scratch)) as storage:
+                await patiently(storage.ledger.barrier)
 
 
 async def _put_back(
@@ -420,7 +444,8 @@ def copy_ledger(source: Path, draft: Path) -> Head:
     raise BadInputError(f"{path} is damaged, or is no ledger")
 
 
-async def _require_unused(access: Access) -> None:
+async def _require_unused(access: Access) -> int:
+    """Gives the version up to which the farm's ledger has nothing that a user would miss."""
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
     version = max((each.head.version for each in reports.values() if each.head), default=0)
@@ -438,6 +463,7 @@ async def _require_unused(access: Access) -> None:
             f"it is not known whether this farm has been used, since {unknown[0]} does not show its"
             " ledger (`winnow stores` says why). To drop whatever it holds, add --replace"
         )
+    return version
 
 
 async def _has_only_its_own_writes(access: Access, writes: int) -> bool:

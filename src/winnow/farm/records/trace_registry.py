@@ -19,6 +19,7 @@ On a farm that has been restored, these numbers count from the restore's base
 
 import contextlib
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
@@ -80,7 +81,7 @@ class TraceRegistry:
         self._cursor = self._saved_cursor = _SweepCursor()
         self._cursor_version = EMPTY
 
-    async def put(self, data: bytes, generation: int = 0) -> None:
+    async def put(self, data: bytes | Path, generation: int = 0) -> None:
         """Saves a trace's file where no deletion from before a restore can reach it."""
         await self._storage.blobs.put(data, (await self._storage.bases())[-1] + generation)
 

@@ -9,7 +9,16 @@ from fastapi import Query, Request
 
 from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.farm.bugs.records import ReplayRequest, StoredBuild
-from winnow.farm.frontend.api.common import Bugs, Commissioned, Farm, Key, NamedJob, Own, Submitter
+from winnow.farm.frontend.api.common import (
+    Bugs,
+    Commissioned,
+    Farm,
+    Key,
+    NamedJob,
+    Operator,
+    Own,
+    Submitter,
+)
 from winnow.farm.frontend.api.intake import spooled
 from winnow.farm.frontend.api.routing import JsonRouter, takes
 from winnow.farm.intake import shapes
@@ -24,6 +33,7 @@ from winnow.trace.targets.target import Target
 router = JsonRouter(prefix="/v1")
 
 BundleId = Annotated[str, InPath(pattern="^[0-9a-f]{64}$", description="The archive's id.")]
+FileId = Annotated[str, InPath(pattern="^[0-9a-f]{64}$", description="The file's id.")]
 
 
 @router.post("/traces")
@@ -133,3 +143,22 @@ async def save_bundle(
             raise BadInputError(f"what arrived is not the bundle {bundle}")
         await farm.frontend.save_bundle(bundle, Path(file.name), token.name, token.team)
     return BundleState(is_saved=True)
+
+
+@router.put("/files/{file}", openapi_extra=takes(bytes))
+async def put_back(
+    request: Request, farm: Farm, operator: Operator, file: FileId
+) -> shapes.FileName:
+    """Save a file from a backup again, of any sort, once every copy of it has been lost.
+
+    It makes no record, so it gives no team a right, and lasts only if a record names it already.
+    """
+    await farm.require_writable()
+    async with (
+        farm.bundle_uploads.taken(operator, 1, 0),
+        spooled(request, MAX_BUNDLE_BYTES) as body,
+    ):
+        if await asyncio.to_thread(blob_id, Path(body.name)) != file:
+            raise BadInputError(f"what arrived is not the file {file}")
+        await farm.frontend.registry.put(Path(body.name))
+    return shapes.FileName(file)

@@ -47,7 +47,7 @@ from winnow.farm.storage.access.calls import (
     UnfitError,
     framed,
 )
-from winnow.farm.storage.access.interface import UnavailableError
+from winnow.farm.storage.access.interface import ConflictError, UnavailableError
 from winnow.farm.storage.access.members import Members
 from winnow.farm.storage.ledger.copy import Copy, Snapshots, only_at, send
 from winnow.farm.storage.ledger.quorum import (
@@ -133,18 +133,20 @@ def require_this_release(reports: Mapping[str, Report]) -> None:
         raise UnavailableError(f"{others[0]} will not do: {OTHER_RELEASE}")
 
 
-async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
+async def decree(
+    access: Access, backup: Copy | None = None, up_to_version: float = math.inf
+) -> EpochStarted:
     """Restarts the replicated log on an operator's order, with whichever stores answer.
 
     It starts from `backup` if that is given, and otherwise from the most up-to-date copy that those
-    stores have.
+    stores have. It raises ConflictError, and replaces nothing, if one is past `up_to_version`.
     """
     async with contextlib.aclosing(Caller(access)) as caller:
         await caller.reports(access.voters)  # The stores may know of later voters than the file.
         reports = await caller.reports(caller.members.voters)
         require_this_release(reports)
         fit = [caller.members.named(name) for name, each in reports.items() if not each.is_unfit]
-        return await start_epoch(caller, fit, backup=backup)
+        return await start_epoch(caller, fit, backup=backup, up_to_version=up_to_version)
 
 
 async def start_epoch(
@@ -152,6 +154,7 @@ async def start_epoch(
     stores: Sequence[StoreAddress],
     convener: StoreAddress | None = None,
     backup: Copy | None = None,
+    up_to_version: float = math.inf,
 ) -> EpochStarted:
     """Starts an epoch on these stores, from their most advanced copy or else from `backup`.
 
@@ -170,6 +173,8 @@ async def start_epoch(
     reports = {name: each.report for name, each in fenced.items()}
     if not fence.is_decreed and (reason := obstacle(members, reports)):
         raise UnavailableError(reason)
+    if any(each.head and each.head.version > up_to_version for each in reports.values()):
+        raise ConflictError("the ledger has been written to meanwhile")
 
     heads = {name: each.head for name, each in reports.items() if not each.is_unfit}
     former = former_voters(heads)
