@@ -14,9 +14,11 @@ import tarfile
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
+from typing import IO
 
 import zstandard
 
+from winnow.builds.records import MAX_BUNDLE_BYTES
 from winnow.trace.errors import BadInputError
 
 # Each file or folder is charged this much disk space besides its contents. That puts a limit on how
@@ -30,6 +32,7 @@ GITS_NAMES = {GIT, ".git-credentials"}
 _OF_A_NEW_BARE_REPOSITORY = re.compile(
     rb"\s*(\[(core|extensions|receive|gc)\]|(?!bare *= *false)\w+ *= *\w{1,8})?\s*", re.IGNORECASE
 )
+_GIT_TOKEN = re.compile(rb"https?://[^/@\s]{1,999}@|extraheader *=", re.IGNORECASE)
 
 # Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
 _HEADER_BYTES = 2**15
@@ -163,6 +166,26 @@ def unpack(archive: Path, folder: Path, most_bytes: int, *, is_exact: bool = Fal
         if isinstance(error, OSError) and error.errno not in _REFUSALS:
             raise
         raise BadInputError(f"the build's bundle cannot be unpacked: {error}") from error
+
+
+def git_token_in(archive: IO[bytes]) -> str | None:
+    """The name of a member that holds git's credentials, as earlier releases' archives may.
+
+    It blocks. An archive that cannot be unpacked is read only as far as it can be.
+    """
+    with suppress(*_DAMAGE), zstandard.ZstdDecompressor().stream_reader(archive) as unpacked:
+        stream, left_bytes = _Bounded(unpacked), MAX_BUNDLE_BYTES
+        with tarfile.open(fileobj=stream, mode="r|") as tar:  # type: ignore[call-overload]
+            while (member := tar.next()) and 0 <= member.size <= left_bytes:
+                tar.members.clear()
+                tar.pax_headers.clear()
+                left_bytes -= member.size + MEMBER_BYTES
+                stream.left_bytes = member.size + 2 * _HEADER_BYTES
+                is_gits_file = PurePosixPath(member.name).name in ("config", ".git-credentials")
+                is_read = member.isfile() and is_gits_file and ".git" in member.name
+                if is_read and _GIT_TOKEN.search(tar.extractfile(member).read(_COPY_BYTES)):
+                    return str(member.name)
+    return None
 
 
 def _unpack_members(stream: "_Bounded", folder: Path, most_bytes: int, is_exact: bool) -> None:

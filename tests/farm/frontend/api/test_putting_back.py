@@ -40,6 +40,6 @@ def test_only_an_operator_puts_back_and_only_a_backups_sound_file(
 ) -> None:
     path = path_in(tmp_path, blob_id(b"a history"))
     assert _submit(farm, path, b"a history", token="s").exit_code
-    assert "is not the file" in str(_submit(farm, path, b"damaged").exception)
-    assert "not a trace" in str(_submit(farm, tmp_path / path.name, b"a history").exception)
+    assert "is not the file" in _submit(farm, path, b"damaged").output
+    assert "not a trace" in _submit(farm, tmp_path / path.name, b"a history").output
     assert not farm.storage.contents.blobs

@@ -18,6 +18,7 @@ from winnow.farm.frontend.api.allowances import Allowance
 from winnow.farm.frontend.api.connections import note_the_holder
 from winnow.farm.frontend.api.intake import Intake, check_again_after_the_body
 from winnow.farm.frontend.api.overload import OverloadWatch
+from winnow.farm.frontend.git_tokens import GitTokenGuard
 from winnow.farm.frontend.team_view import TeamView
 from winnow.farm.intake.shapes import ApiError
 from winnow.farm.model.jobs import Job
@@ -66,6 +67,7 @@ class Context:
         self.cookie_secret = cookie_secret  # every coordinator has it, and the ledger does not
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
         self.intake = Intake()
+        self.git_tokens = GitTokenGuard(self.storage.blobs)
         self.overload = OverloadWatch()
         self.certificate_expiries: dict[str, float] = {}  # as Unix times, by node
         # A proof calls every store. With one for each request, a burst would drown their answers.

@@ -176,6 +176,8 @@ async def _begin_a_download(farm: Farm, own: Own, trace: str) -> StreamingRespon
             raise NotFoundError(f"there is no trace {trace}") from None
         text = f"trace {trace} was saved, but no store has it now"
         raise shapes.ApiError("refused", text) from None
+    if own.holder.right == "read":
+        pieces = await farm.git_tokens.checked(trace, pieces)
     headers = {"Content-Length": str(size_bytes), "ETag": f'"{trace}"'}
     return StreamingResponse(pieces, 200, headers, "application/octet-stream")
 
