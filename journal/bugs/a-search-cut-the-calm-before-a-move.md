@@ -6,7 +6,7 @@
 
 **Cause.** The fuzzer leaves a third of `grace` between a fault of the controller and a move, but a search could drop that wait. A move counted as unheard only if its switch's master was down, cut off or deposed. This one kept its role, and had only lost its lease. Nothing shows that from outside.
 
-**Fix.** If the recorded harm is that of a lost move, every plan keeps the recorded time between the last such fault and that move, up to a third of `grace` (`replay/derive/calm.py`). No variant and no neighbour of a check shortens it, and the result lists it among its waits.
+**Fix.** If the recorded harm is that of a lost move, every plan keeps the recorded time between the last such fault and that move, up to a third of `grace` (`replay/derive/fair.py`). No variant and no neighbour of a check shortens it, and the result lists it among its waits.
 
 **What was not chosen.** To count a hasty replay as a miss, as a race of two moves is. Nearly every cut of a fuzzed trace loses the input that carried the wait, so the search would have had to guess it again.
 

@@ -8,10 +8,11 @@ from bench.searching.model import SkippingRun
 from bench.searching.one_machine import SlowBug
 from tests.minimize.test_search import result_of
 from winnow.replay.attempt import Subsequence
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Action, Line
 
 TIMER_S = 1.5
 OUTAGE = {4: Line("controller-crash", replica=0), 5: Line("controller-start", replica=0)}
+CHANNEL: dict[int, Action] = {4: "channel-down", 5: "channel-up"}
 
 
 @dataclass(frozen=True)
@@ -35,3 +36,11 @@ def test_an_outage_is_made_as_long_as_the_timer_and_not_much_longer(startup_s: f
     cured = [each for rate, each in results(startup_s, range(5)) if (rate, each.repeat) == (1, 1)]
     assert len(cured) >= 4
     assert max(gap.seconds for it in cured for gap in it.gaps if gap.before == 5) <= 3 * TIMER_S
+
+
+def test_a_fault_that_the_fuzzer_keeps_brief_is_not_drawn_out_beyond_a_third_of_grace() -> None:
+    lines = {at: Line(do, switch=1, replica=0) for at, do in CHANNEL.items()}
+    bug = TimedBug(10, (frozenset([4, 5, 7]),), lines=lines, round_s=1.5, grace_s=2.4)
+    for seed in range(3):
+        gaps = result_of(SkippingRun(bug, seed)).subsequence.gaps
+        assert all(gap.seconds <= 0.8 for gap in gaps if gap.before == 5)

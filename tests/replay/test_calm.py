@@ -65,13 +65,22 @@ def test_the_time_of_inputs_that_are_left_out_counts_as_calm() -> None:
         failure(CRASH, SETTLE, move()),
         failure(link_down(1), SETTLE, move(3)),
         failure(Line("drop", selector=Selector(type="FLOW_MOD")), SETTLE, move(3)),
-        failure(CRASH, SETTLE, move(3, host="h2")),
-        failure(CRASH, SETTLE, move(3), harm=replace(LOST_MOVE, kind="loop")),
     ],
-    ids=["none was recorded", "a link's fault", "a drop", "another host", "another harm"],
+    ids=["none was recorded", "a link's fault", "a drop"],
 )
-def test_a_cut_gets_no_wait_unless_a_lost_move_could_feign_the_recorded_harm(trace: Trace) -> None:
+def test_a_cut_gets_no_wait_unless_it_could_lose_a_move(trace: Trace) -> None:
     assert not any(waits_s(plan_of(trace, orderings=())))
+
+
+@pytest.mark.parametrize("kind", ["empty-port", "loop", "custom", "forbidden-line", "status 1"])
+def test_the_calm_is_kept_whichever_host_moves_and_whatever_the_harm(kind: str) -> None:
+    trace = failure(CRASH, SETTLE, move(3, host="h2"), harm=replace(LOST_MOVE, kind=kind))
+    assert waits_s(plan_of(trace, orderings=())) == [0, 0, 1]
+
+
+def test_only_the_first_move_after_a_fault_waits() -> None:
+    trace = failure(CRASH, SETTLE, move(3), SETTLE, move(3, host="h2"))
+    assert waits_s(plan_of(trace, orderings=())) == [0, 0, 1, 0, 0]
 
 
 def test_a_variant_with_shorter_waits_is_exported_with_the_whole_calm() -> None:

@@ -26,6 +26,8 @@ FROZEN = replace(CALM, stalls=Stalls(frozen_s=2.0))
 CROWDED = replace(CALM, usage=Usage(1.0, 1.0, 9.0))
 HUNG = RunOutcome(Reason.HANG, "it reads nothing")
 
+PAST_RACE = {"excess": "a race", "is_excess_past": True}
+
 
 def facts_of(violation: Violation | None = None, strain: Strain = CALM, **more: Any) -> Facts:
     coverage = RunCoverage(router(), is_fuzzing=False)
@@ -79,8 +81,9 @@ def test_other_programs_excuse_a_busy_controller_but_no_endless_loop(
         (facts_of(obstacle=HUNG), {}, "inconclusive", None),
         (facts_of(obstacle=HUNG), {"rounds": 3, "needs_every_round": False}, "missed", None),
         (facts_of(SOUGHT), {"excess": "two crashes"}, "missed", None),
-        (facts_of(SOUGHT), {"has_new_race": True}, "missed", None),
-        (facts_of(SOUGHT), {"has_new_race": True, "is_long": True}, "reproduced", SOUGHT),
+        (facts_of(SOUGHT), PAST_RACE, "missed", None),
+        (facts_of(SOUGHT), {"excess": "a race", "is_long": True}, "missed", None),
+        (facts_of(SOUGHT), PAST_RACE | {"is_long": True}, "reproduced", SOUGHT),
         (facts_of(SOUGHT), {"other_bug": "another cause"}, "missed", SOUGHT),
         (facts_of(SOUGHT), {"judge_may_not_fit": True}, "inconclusive", SOUGHT),
         (facts_of(), {"was_stopped": True}, "inconclusive", None),
@@ -93,7 +96,7 @@ def test_the_first_rule_that_applies_decides_a_replay(
     assert (attempt.outcome, attempt.violation) == (outcome, kept)
 
 
-_FLAGS = "is_astray", "was_stopped", "judge_may_not_fit", "needs_every_round", "has_new_race"
+_FLAGS = "is_astray", "was_stopped", "judge_may_not_fit", "needs_every_round", "is_excess_past"
 
 
 @given(

@@ -237,6 +237,23 @@ def test_a_scenarios_rounds_differ_only_if_it_names_a_variant(
     assert heals == [Line("heal", replica=each) for each in replicas[:2]]
 
 
+@pytest.mark.parametrize(("variant", "last"), [(2, "host-move"), (5, "channel-up")])
+def test_no_later_round_shortens_the_calm_before_a_move_or_draws_a_brief_fault_out(
+    variant: int, last: str, tmp_path: Path
+) -> None:
+    target, channel, spare = toy(), {"switch": 1, "replica": 0}, RING.spare_ports[0]
+    wait_s = round(target.check.grace_s / 3, 3)
+    move = {"do": "host-move", "host": "h1", "switch": spare.switch, "port": spare.port}
+    lines = {
+        "host-move": [{"do": "channel-reset", **channel}, {**move, "wait": wait_s}],
+        "channel-up": [{"do": "channel-down", **channel}, {"do": last, **channel, "wait": wait_s}],
+    }[last]
+    inputs = all_of(
+        run(tmp_path, target, {**SETTLE, "repeat": 2, "variant": variant}, *lines), Input
+    )
+    assert inputs[-1].line.wait_s == pytest.approx(wait_s, rel=0.01)
+
+
 @pytest.mark.parametrize("goes_home", [False, True], ids=["moved back", "the next round's move"])
 def test_no_host_moves_right_after_the_recovery_that_undoes_a_round(
     goes_home: bool, tmp_path: Path

@@ -1,5 +1,8 @@
-from typing import Literal
+from itertools import permutations
+from types import SimpleNamespace
+from typing import Any, Literal, cast
 
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -7,6 +10,8 @@ from tests.replay.stage import answers, link_down, plan_of, recording
 from winnow.replay.graph import END, Edge
 from winnow.replay.plan import PLAN
 from winnow.report.scenario import scenario_of
+from winnow.testbed.gate.names import ScenarioNames
+from winnow.testbed.gate.player import Cue
 from winnow.trace.events import (
     NO_CAUSE,
     Caught,
@@ -20,6 +25,7 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -76,3 +82,41 @@ def test_each_backup_is_exported_under_the_name_that_finds_it_again() -> None:
     for replica, name in ((0, "backup"), (1, "other")):
         crash = Input(1, 0, Line("controller-crash", replica=replica), 2, True)
         assert scenario_of(_trace("record", crash))[0].replica == name
+
+
+def _faults_of(replicas: int, *numbers: int) -> list[Line]:
+    """The export of resets of these replicas, while replica 2 is the master."""
+    resets = (Line("channel-reset", replica=each) for each in numbers)
+    trace = _trace("record", *(Input(at + 1, at, it, 2, True) for at, it in enumerate(resets)))
+    target = replace(trace.header.target, replicas=replicas)
+    return scenario_of(replace(trace, header=replace(trace.header, target=target)))
+
+
+@pytest.mark.parametrize("master", range(5))
+@pytest.mark.parametrize("replicas", [3, 5])
+def test_an_export_hits_distinct_replicas_in_their_roles_whoever_is_master_next_time(
+    replicas: int, master: int
+) -> None:
+    master %= replicas
+    machines = [
+        SimpleNamespace(number=it, is_running=True, is_alive=True) for it in range(replicas)
+    ]
+    network = SimpleNamespace(leading_replica=lambda: master)
+    names = ScenarioNames()
+    names.testbed = cast(Any, SimpleNamespace(replicas=machines, network=network, target=Target()))
+    for numbers in permutations(range(replicas), 3):
+        lines = _faults_of(replicas, *numbers)
+        names.begin_round(0, master - lines[0].part.replica if lines[0].part else 0)
+        hit = [names.take(Cue(line)).replica for line in lines if line.do != "settle"]
+        assert len(set(hit)) == 3, (numbers, lines)
+        assert [each == master for each in hit] == [each == 2 for each in numbers], (numbers, lines)
+
+
+def test_a_drop_that_the_plan_has_disarmed_catches_nothing_in_its_export() -> None:
+    plan = plan_of(recording([DROP, link_down(1)], answers()))
+    assert not plan.cues[0].is_armed
+    result = replace(_trace("replay"), attachments={PLAN: msgpack.encode(plan)})
+    claim = Message(2, ~2, 1, b"\x04\x18\x00\x08\0\0\0\0", NO_CAUSE, Fate.DELIVERED)
+    exported = scenario_of(result)[0].selector
+    assert DROP.selector and selects(DROP.selector, claim)
+    assert exported and not selects(exported, claim)

@@ -14,8 +14,16 @@ from msgspec.structs import replace
 
 from winnow.fuzz.terrain import Terrain
 from winnow.protocols.southbound import ENTRY_WRITES
-from winnow.trace.scenarios.fairness import CALM_IN_GRACES
-from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, undo_of
+from winnow.trace.scenarios.fairness import (
+    ANSWER_IN_GRACES,
+    CALM_IN_GRACES,
+    LONG_HOLD_IN_GRACES,
+    LONGEST_PAUSE_IN_GRACES,
+    could_lose,
+    deafens,
+    reconnects,
+)
+from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
@@ -25,8 +33,6 @@ _ANSWERS = (*ENTRY_WRITES, "BARRIER_REQUEST", "BARRIER_REPLY", "WRITE_REPLY", "G
 # may have been dropped, it sends no packet-ins until the controller next checks its tables.
 _UNSTEADY_AFTER_RECONNECT = 2
 _UNSTEADY_AFTER_LOSSY_RECONNECT = 20
-# With messages held for longer than this part of `grace`, a controller may call an election.
-_LONG_HOLD = 1 / 20
 
 
 class Announcements:
@@ -57,7 +63,7 @@ class Announcements:
 
         It is short while the controller may not yet have heard of a host's move.
         """
-        return self._grace_s * (_LONG_HOLD if self._unheard else 1.5)
+        return self._grace_s * (LONG_HOLD_IN_GRACES if self._unheard else LONGEST_PAUSE_IN_GRACES)
 
     @property
     def may_be_known_to_one_replica(self) -> bool:
@@ -74,13 +80,11 @@ class Announcements:
         self._burst += 1
         self._now_s = now_s
         if self._is_rough:
-            # A replica that is paused or cut off still has its switches, and no settle shows it.
-            # It swallows their announcements until the others take over, which may take `grace`.
             is_deaf = bool(_left_deaf(self._lines))
             calm_from_s = now_s + self._grace_s * (1 if is_deaf else CALM_IN_GRACES)
             self._calm_from_s = max(self._calm_from_s, calm_from_s)
         if any(line.do == "drop" for line in self._lines):
-            for line in filter(_reconnects, self._lines):
+            for line in filter(reconnects, self._lines):
                 self._unsteady(line, _UNSTEADY_AFTER_LOSSY_RECONNECT)
         self._lines, self._unheard, self._is_rough = [], [], False
         self._left.clear()
@@ -116,7 +120,7 @@ class Announcements:
             return None  # that port's host has just announced itself, and may be heard last
         if _is_move(line) and self.calm_in_s:
             return Line("settle", wait_s=round(self.calm_in_s, 3))
-        if not any(_could_lose(line, move) for move in self._unheard):
+        if not any(could_lose(line, move) for move in self._unheard):
             return wanted
         # Only if nothing else is under way does a flow-mod at the new switch show that it heard.
         *traps, move = self._lines
@@ -124,13 +128,14 @@ class Announcements:
         caught = {trap.selector.type if trap.selector else "an input" for trap in traps}
         # A second move needs only that the first has been read, and may race with its replication.
         # It has been once the controller has been idle for longer than its answer usually takes.
-        is_quick = answer_s <= self._grace_s * _LONG_HOLD
+        is_quick = answer_s <= self._grace_s * LONG_HOLD_IN_GRACES
         if _is_move(line) and _is_move(move) and is_quick and caught <= {None, *_ANSWERS}:
             return Line("settle", after=acted, within_s=answer_s)
         if not caught <= set(_ANSWERS):
             return None
         # A controller that sets up routes only on demand never shows that it heard.
-        return Line("settle", after=acted, within_s=self._grace_s / 5) if _is_move(move) else None
+        within_s = ANSWER_IN_GRACES * self._grace_s
+        return Line("settle", after=acted, within_s=within_s) if _is_move(move) else None
 
     def take(self, line: Line) -> None:
         """Notes an input that the fuzzer has just chosen, to keep track of which hosts' moves are
@@ -145,10 +150,10 @@ class Announcements:
         self._lines.append(line)
         if line.selector is not None:
             return
-        if any(_could_lose(line, move) for move in self._unheard):
+        if any(could_lose(line, move) for move in self._unheard):
             self._unheard = []  # it has waited for that
         self._is_rough |= KINDS[line.do].upsets
-        if _reconnects(line):
+        if reconnects(line):
             self._unsteady(line, _UNSTEADY_AFTER_RECONNECT)
         if _is_move(line) and line.host:
             self._unheard.append(line)
@@ -160,7 +165,7 @@ class Announcements:
         """
         lines = dropwhile(lambda each: not KINDS[each.do].delays, self._lines)
         waits_s = [max(each.wait_s, each.within_s or 0) for each in (*lines, waiting)]
-        return sum(waits_s[1:]) > self._grace_s * _LONG_HOLD
+        return sum(waits_s[1:]) > self._grace_s * LONG_HOLD_IN_GRACES
 
     def _unsteady(self, line: Line, bursts: int) -> None:
         assert line.switch is not None
@@ -174,19 +179,4 @@ def _is_move(line: Line) -> bool:
 def _left_deaf(lines: list[Line]) -> list[Line]:
     """Returns the pauses and partitions of replicas that these inputs begin and do not end."""
     untimed = {replace(line, wait_s=0.0, after=None, within_s=None, orderings=()) for line in lines}
-    deafening = (line for line in lines if KINDS[line.do].cuts_off and KINDS[line.do].delays)
-    return [line for line in deafening if undo_of(line) not in untimed]
-
-
-def _reconnects(line: Line) -> bool:
-    disturbs = KINDS[FAILURE_OF.get(line.do, line.do)].disturbs
-    return disturbs and line.switch is not None and line.port is None and line.selector is None
-
-
-def _could_lose(line: Line, move: Line) -> bool:
-    """Whether the input `line` could keep the controller from seeing the frame with which a host
-    announces its `move`.
-    """
-    if _is_move(line):  # announcements from two switches may be read in either order
-        return line.host == move.host and line.switch != move.switch
-    return KINDS[line.do].upsets or line.switch == move.switch
+    return [line for line in lines if deafens(line) and undo_of(line) not in untimed]

@@ -25,7 +25,13 @@ from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_named
-from winnow.trace.scenarios.fairness import fair_faults, may_last, most_to_spare, quorums_of
+from winnow.trace.scenarios.fairness import (
+    BRIEF_IN_GRACES,
+    fair_faults,
+    may_last,
+    most_to_spare,
+    quorums_of,
+)
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of, undo_of
 from winnow.trace.scenarios.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
 from winnow.trace.targets.layout import Layout
@@ -169,7 +175,7 @@ class SketchPlayer:
         then the wait for the network to go quiet.
         """
         for outage in list(self._outages):
-            if self._must_end_in_its_burst(outage.failure):
+            if not may_last(outage.failure, self._target):
                 self._add_step([outage.recovery], self._wait_before_ending(outage.failure, timing))
                 timing = SETTLE
         for group in self._quorums:
@@ -189,9 +195,6 @@ class SketchPlayer:
             self._add(timing)
         return self._burst
 
-    def _must_end_in_its_burst(self, failure: Line) -> bool:
-        return KINDS[failure.do].lasts == "burst" or not may_last(failure, self._target)
-
     def _wait_before_ending(self, failure: Line, timing: Line) -> Line:
         """Chooses the wait before the recovery from this fault, and returns it as a line of a
         scenario.
@@ -200,7 +203,7 @@ class SketchPlayer:
         """
         if timing != SETTLE or not KINDS[failure.do].upsets:
             return timing
-        timeout_s = self._target.check.grace_s / 3 * 0.1 ** self._chance.random()
+        timeout_s = BRIEF_IN_GRACES * self._target.check.grace_s * 0.1 ** self._chance.random()
         return replace(
             SETTLE, wait_s=round(2 * failure.delay_s if failure.delay_s else timeout_s, 4)
         )

@@ -21,6 +21,7 @@ from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 from winnow.replay.graph import END
+from winnow.trace.scenarios.fairness import network_needed_by
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.seeds import Seed
@@ -80,6 +81,7 @@ class Candidates:
         }
         self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
+        self._needs_redundancy = network_needed_by(outline.original.violation) == "redundant"
         self._may_overlap = outline.may_overlap
         self._has_shares = outline.has_shares
         self._recorded_seeds = outline.seeds
@@ -195,7 +197,10 @@ class Candidates:
             return candidate  # the target brings its own, so there are none to leave out
         network = self.network.with_hosts_at(self._starts_for(candidate.inputs))
         extras = (each.line for each in candidate.extras)
-        switches = choose(network, [*self.lines_of(candidate).values(), *extras])
+        lines = [*self.lines_of(candidate).values(), *extras]
+        switches = choose(network, lines)
+        if self._needs_redundancy:
+            switches = network.with_spares(switches, lines)
         is_all = len(switches) == len(self._topology.switches)
         return self.tidied(replace(candidate, switches=None if is_all else tuple(sorted(switches))))
 

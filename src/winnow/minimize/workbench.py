@@ -38,6 +38,7 @@ from winnow.minimize.evidence.trials import FEW_INPUTS, MANY_SWITCHES, Evidence,
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.scenarios.fairness import network_needed_by
 from winnow.trace.scenarios.rounds import can_repeat
 
 # A replay has at most so many rounds, and at most so many inputs in all of them together.
@@ -51,11 +52,9 @@ _FEW_SWITCHES = 20  # they add next to nothing to the cost of a replay
 
 class Workbench:
     def __init__(self, outline: Outline, shrinks_topology: bool) -> None:
-        # A user's own invariant may ask for things that only the whole network has.
-        is_users_own = outline.original.violation.witnesses[0].kind in ("custom", "command")
-        switches = len(outline.topology.switches)
-        # And the configuration of a lab's router counts on all the others, such as a reflector.
-        is_needed_whole = is_users_own or outline.is_of_a_lab
+        switches, violation = len(outline.topology.switches), outline.original.violation
+        # The configuration of a lab's router counts on all the others, such as a reflector.
+        is_needed_whole = network_needed_by(violation) == "whole" or outline.is_of_a_lab
         self.shrinks_topology = shrinks_topology and switches > 1 and not is_needed_whole
         self.effort = effort_for(outline)
         self.outline = outline

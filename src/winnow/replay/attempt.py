@@ -174,7 +174,8 @@ class Phases(Struct, frozen=True):
 
 ANOTHER_BUG = "it is another bug with the same violation"
 ON_THE_WAY = "on the way, another violation came"
-RACED = "two moves of a host raced, which no controller can put in order"
+UNFAIR_EARLIER = "on the way, it had something that the target does not claim to survive"
+_STORED_UNFAIR = "two moves of a host raced"
 
 
 class Attempt(Struct, frozen=True):
@@ -245,7 +246,7 @@ class Attempt(Struct, frozen=True):
         """Whether it is a hit that carried on past another violation, or that a correct build might
         have failed too. Such a hit guides the cuts of a long trace, and certifies nothing.
         """
-        return self.reason.startswith((ON_THE_WAY, RACED))
+        return self.reason.startswith((ON_THE_WAY, UNFAIR_EARLIER, _STORED_UNFAIR))
 
     @property
     def is_unknown(self) -> bool:

@@ -3,7 +3,7 @@
 import dataclasses
 import os
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from contextlib import nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
@@ -25,9 +25,10 @@ from winnow.replay.attempt import (
 )
 from winnow.replay.crash_noise import CrashNoise
 from winnow.replay.crash_remarks import CrashRemarks
+from winnow.replay.demands import FairnessJudge
 from winnow.replay.derive.planner import Planner
 from winnow.replay.elsewhere import RecordedMistake
-from winnow.replay.judgement import ReplayFacts, judge_replay
+from winnow.replay.judgement import judge_replay
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_of
 from winnow.replay.playing import MOST_INPUTS_OF_A_SHORT_TRACE, ReplayPlayer
 from winnow.replay.proposals import history_of
@@ -44,12 +45,10 @@ from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Usage
-from winnow.testbed.unheard import hosts_that_may_have_raced
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Header, Input, Record, Settle, Trace
+from winnow.trace.events import Header, Input, Settle, Trace
 from winnow.trace.outcome import Reason
 from winnow.trace.sameness import same_violation
-from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.kinds import need_tracing
 from winnow.trace.scenarios.rounds import leaders_in, undoing_of
 from winnow.trace.seeds import steering_seed_in, without_steering
@@ -76,10 +75,6 @@ def _with_what_it_shows(attempt: Attempt, sought: Diagnosis | None, played: Trac
     found = sought or diagnose(played)
     road = road_of(played) if found and is_listed_by_its_road(found) else ""
     return replace(attempt, finding=found if attempt.outcome == "missed" else None, road=road)
-
-
-def _excesses_in(records: Iterable[Record], target: Target) -> set[str]:
-    return excesses_of((each.line for each in records if type(each) is Input), target)
 
 
 def _require_a_true_clock(run: Run, plan: ReplayPlan, is_whole: bool) -> None:
@@ -153,7 +148,7 @@ class Replayer:
         self._judges_a_build = self._target is not recorded
         self._must_upgrade = bool(self._target.upgrade_from) and self._judges_a_build
         self._options = options
-        self._mistake = RecordedMistake(trace)
+        self._mistake, self._fairness = RecordedMistake(trace), FairnessJudge(trace)
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
         self._bug = RecordedBug(trace, self.planner.fingerprinter, self._mistake.diagnose)
@@ -282,7 +277,7 @@ class Replayer:
                 _require_a_true_clock(run, plan, is_whole=subsequence is None)
                 collect(run.testbed)
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
-                attempt = self._judged(unmade, run, player, subsequence, real_time)
+                attempt = self._judged(unmade, run, player, plan, subsequence, real_time)
                 if (
                     len(kept.inputs) <= MAX_INPUTS_WITH_HISTORY
                     and attempt.outcome != "inconclusive"
@@ -355,6 +350,7 @@ class Replayer:
         header = new_header(
             "replay", self._target, self.planner.topology_of(kept), seeds=plan.seeds
         )
+        header = replace(header, opening=kept.opening.within(self._trace.header.opening))
         header = replace(header, probes_before_faults=self._trace.header.probes_before_faults)
         header = replace(header, follows_real_frames=self._trace.header.follows_real_frames)
         header = replace(header, flushes_lines=self._trace.header.flushes_lines)
@@ -381,6 +377,7 @@ class Replayer:
         unmade: Attempt,
         run: Run,
         player: ReplayPlayer,
+        plan: ReplayPlan,
         asked: Subsequence | None,
         real_time: bool,
     ) -> Attempt:
@@ -396,39 +393,24 @@ class Replayer:
         facts = dataclasses.replace(player.facts(), must_upgrade=self._must_upgrade)
         diagnosis = diagnose(played) if facts.shows_the_sought else None
         has_the_mishap = unmade.has_recorded_mishap
+        if facts.run.violation and (asked or plan.is_neighbour):
+            # A variation of a result has the result's own lines, with other waits.
+            lines = [cue.line for cue in plan.cues] if asked else []
+            excess, is_past = self._fairness.excess_of(played, lines)
+            facts = dataclasses.replace(facts, excess=excess, is_excess_past=is_past)
         if asked:
-            facts = self._with_what_its_cuts_did(facts, asked, played, run.raced_hosts)
-            facts = dataclasses.replace(facts, needs_every_round=real_time)
+            is_long = len(asked.inputs) > MOST_INPUTS_OF_A_SHORT_TRACE
+            facts = dataclasses.replace(facts, needs_every_round=real_time, is_long=is_long)
         if asked and facts.shows_the_sought:
             other_bug, has_the_mishap = self._bug.likeness_of(played, diagnosis, asked.is_forced)
             facts = dataclasses.replace(facts, other_bug=other_bug)
         attempt = judge_replay(replace(unmade, tally=player.tally()), facts)
-        if asked and not facts.is_long and not facts.has_new_race:
+        if asked and not facts.is_long and not facts.excess:
             attempt = _with_what_it_shows(attempt, diagnosis, played)
         if attempt.outcome != "reproduced":
             return attempt
         attempt = replace(attempt, diagnosis=diagnosis, has_recorded_mishap=has_the_mishap)
         return player.with_its_timing(attempt)
-
-    def _with_what_its_cuts_did(
-        self, facts: ReplayFacts, asked: Subsequence, played: Trace, raced_hosts: set[str]
-    ) -> ReplayFacts:
-        """Notes what a failing replay has asked of the controller, and its recording has not."""
-        if not facts.run.violation:
-            return facts
-        target = self._trace.header.target
-        if excesses := _excesses_in(played.records, target):
-            excesses -= _excesses_in(self._trace.records, target)
-        return dataclasses.replace(
-            facts,
-            excess=min(excesses, default=""),
-            has_new_race=bool(raced_hosts) and not raced_hosts <= self._recorded_races,
-            is_long=len(asked.inputs) > MOST_INPUTS_OF_A_SHORT_TRACE,
-        )
-
-    @cached_property
-    def _recorded_races(self) -> set[str]:
-        return hosts_that_may_have_raced(self._trace.records)
 
     def whole_plan(self) -> ReplayPlan:
         """The plan for a replay of the whole trace: all its inputs, each with all that it waits

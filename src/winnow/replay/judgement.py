@@ -17,7 +17,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import ANOTHER_BUG, ON_THE_WAY, RACED, Attempt
+from winnow.replay.attempt import ANOTHER_BUG, ON_THE_WAY, UNFAIR_EARLIER, Attempt
 from winnow.testbed.judgement import Facts, Judgement, judge
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.sameness import same_violation
@@ -55,10 +55,12 @@ class ReplayFacts:
     was_stopped: bool = False  # for a developer to look around
     must_upgrade: bool = False  # it begins as an old build, and is to judge the new one
     judge_may_not_fit: bool = False  # the recorded judge is used on a build with another
+    # What it asks of the controller beyond both its target and the recording (demands.py). That is
+    # given only for a search's replay, and for a variation that checks a fix.
+    excess: str = ""
+    is_excess_past: bool = False  # the controller has passed a settle since then
     # The rest are given only for a search's replay of a shortened trace.
     needs_every_round: bool = True  # as a certificate and the check of a build do
-    excess: str = ""  # what it asks of the controller beyond both its target and the recording
-    has_new_race: bool = False  # between two moves of a host, which the recording does not have
     is_long: bool = False  # too long to become a result
     other_bug: str = ""  # how the cause of its violation differs from the recorded one's
 
@@ -109,17 +111,17 @@ def _obstacle(facts: ReplayFacts, judgement: Judgement) -> RunOutcome | Trouble 
 def _hit_or_miss(attempt: Attempt, facts: ReplayFacts) -> Attempt:
     seen = facts.run.violation
     miss = replace(attempt, outcome="missed", is_played_out=facts.is_played_out)
-    if seen and facts.excess:
+    # A long trace may still guide the cuts, if its excess has done no harm.
+    is_harmless = facts.is_long and facts.is_excess_past and facts.shows_the_sought
+    if seen and facts.excess and not is_harmless:
         return replace(miss, reason=f"the target does not claim to survive {facts.excess}")
     if not facts.shows_the_sought:
         if facts.was_stopped:
             return replace(attempt, violation=seen, reason=f"{_WAS_STOPPED}; {facts.departure}")
         return replace(miss, violation=seen, reason=facts.departure)
-    if facts.has_new_race and not facts.is_long:
-        return replace(miss, reason=f"it hit, but {RACED}")
     if facts.other_bug:  # it keeps its violation, as a finding
         return replace(miss, violation=seen, reason=f"{ANOTHER_BUG}: {facts.other_bug}")
-    taint = RACED if facts.has_new_race else ""
+    taint = facts.excess and f"{UNFAIR_EARLIER}: {facts.excess}"
     if facts.passed:
         taint = f"{ON_THE_WAY}: {describe_violation(facts.passed)}"
     return replace(attempt, outcome="reproduced", violation=seen, reason=taint)

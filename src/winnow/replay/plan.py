@@ -20,7 +20,7 @@ from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover
 from winnow.trace.old_speed import stretched
 from winnow.trace.scenarios.lines import Part, ReplicaName
-from winnow.trace.scenarios.rounds import factor_for_waits, with_waits_of
+from winnow.trace.scenarios.rounds import factor_for_waits, with_waits_times
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.seeds import Seed
 from winnow.trace.violation import Violation
@@ -182,7 +182,7 @@ def as_played(plan: ReplayPlan) -> ReplayPlan:
     for cue, rename in zip(plan.cues, renamings, strict=True):
         master = None if cue.master is None else int(rename(cue.master))
         leaders = {role: int(rename(holder)) for role, holder in cue.leaders.items()}
-        line = renamed_line(with_waits_of(variant, cue.line), rename)
+        line = renamed_line(with_waits_times(factor_for_waits(variant), cue.line), rename)
         cues.append(keeping_its_calm(replace(cue, line=line, master=master, leaders=leaders)))
     edges = []
     for placed in plan.edges:

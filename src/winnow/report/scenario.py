@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from winnow.minimize.certificate import read_certificate
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
-from winnow.replay.plan import as_played, stored_plan
+from winnow.replay.plan import ReplayPlan, as_played, keeping_its_calm, stored_plan
 from winnow.replay.study import study_of
 from winnow.testbed.gate.player import Cue
-from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.events import Header, Input, Settle, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
-from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName, role_names
+from winnow.trace.scenarios.lines import SETTLE, Line, Part, ReplicaName, role_names
+from winnow.trace.scenarios.rounds import factor_for_waits
 from winnow.trace.scenarios.selecting import (
     renamed_line,
     renamed_ordering,
@@ -29,12 +30,15 @@ from winnow.trace.targets.target import AT_ONCE
 # The timer that brought a crash may be slower next time.
 _TIMER_MARGIN = 1.25
 _SHORTEST_TIMER_S = 0.02
+_IN_NO_MESSAGE = b"disarmed".hex()
 
 
 def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     if plan := stored_plan(trace):
         # If it repeats, the log's replicas and waits are only those of its last round.
-        cues = plan.cues if plan.repeat > 1 else _as_they_went_in(as_played(plan).cues, trace)
+        cues = (
+            _with_calm(plan) if plan.repeat > 1 else _as_they_went_in(as_played(plan).cues, trace)
+        )
         has_leader = plan.habits.has_leader
     else:
         study = study_of(trace, trace.header.target.fingerprints)
@@ -44,9 +48,10 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         else:
             planner = Planner(trace, study)
             cues = planner.plan(Subsequence(planner.numbers)).cues
-    lines = [cue.line for cue in cues]
+    cues = [*map(_as_armed, cues)]
+    lines, part = [cue.line for cue in cues], None
     if not numbered and trace.header.target.replicas > 1:
-        lines = _RoleNamer(trace.header.target.replicas, has_leader).named(cues)
+        lines, part = _by_their_roles(cues, trace.header, has_leader)
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
@@ -56,16 +61,46 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         lines = _with_a_probe(lines, trace.header.target.check.grace_s)
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
-    opening = certificate.subsequence.opening if certificate else SETTLE
-    if trace.header.made_by != "record":
-        opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
-    elif written := trace.header.opening:
-        opening = replace(opening, only=written.only, starts=written.starts, seeds=written.seeds)
+    written = trace.header.opening or (certificate.subsequence.opening if certificate else SETTLE)
+    seeds = plan.seeds if plan else trace.header.seeds
+    if trace.header.made_by == "record":
+        seeds = written.seeds
+    opening = Line("settle", only=written.only, starts=written.starts, seeds=seeds, part=part)
     if plan and plan.repeat > 1:
-        opening = replace(opening, repeat=plan.repeat, variant=plan.variant, part=plan.part)
+        opening = replace(opening, repeat=plan.repeat, variant=plan.variant, part=plan.part or part)
     elif plan and not numbered:
-        opening = replace(opening, part=as_played(plan).part)
+        opening = replace(opening, part=as_played(plan).part or part)
     return [opening, *lines] if opening.is_opening else lines
+
+
+def _with_calm(plan: ReplayPlan) -> Sequence[Cue]:
+    """A scenario cannot say which waits no round may shorten. No round has shorter ones than the
+    first, so it is enough to write them as much longer as that shortens them.
+    """
+    factor = min(factor_for_waits(plan.variant), 1.0)
+    return [keeping_its_calm(replace(it, calm_s=round(it.calm_s / factor, 3))) for it in plan.cues]
+
+
+def _as_armed(cue: Cue) -> Cue:
+    """A `drop` or `hold` that a replay has disarmed keeps its timing, and must catch nothing."""
+    if cue.is_armed or cue.line.selector is None:
+        return cue
+    selector = replace(cue.line.selector, hex=_IN_NO_MESSAGE, offset=None)
+    return replace(cue, line=replace(cue.line, selector=selector))
+
+
+def _by_their_roles(
+    cues: Sequence[Cue], header: Header, has_leader: bool
+) -> tuple[list[Line], Part | None]:
+    """Only the first and the last backup have names. If another is needed, all backups keep their
+    numbers, and those are tied to the first master's, so that none of them becomes the master.
+    """
+    namer = _RoleNamer(header.target.replicas, has_leader)
+    lines, master = namer.named(cues), cues[0].master
+    if not namer.lacks_a_name or master is None or not header.topology.switches:
+        return lines, None
+    lines = _RoleNamer(header.target.replicas, has_leader, names_backups=False).named(cues)
+    return lines, Part(master, master_of=header.topology.switches[0])
 
 
 def _has_inputs_after_a_probe(trace: Trace) -> bool:
@@ -133,7 +168,9 @@ class _RoleNamer:
     may elect another replica.
     """
 
-    def __init__(self, replicas: int, has_leader: bool) -> None:
+    def __init__(self, replicas: int, has_leader: bool, names_backups: bool = True) -> None:
+        self._names_backups = names_backups
+        self.lacks_a_name = False
         self._replicas = replicas
         # With shares of their own, or with no master, replicas are not alike, and keep numbers.
         self._has_leader = has_leader
@@ -209,11 +246,15 @@ class _RoleNamer:
         if alias:
             self._used.add(alias)
             return alias
-        if replica >= self._replicas:
-            return replica  # a machine that is no replica
+        if replica >= self._replicas or not self._names_backups:
+            return replica  # such as a machine that is no replica
         # Backups need not be alike, so they keep the order of their numbers, as in a replay.
         backups = [each for each in range(self._replicas) if each != self._last_master]
         unnamed = [each for each in backups if each not in self._aliases]
         if backups == unnamed and backups[:1] == [replica]:
             return backup
-        return other if unnamed[-1:] == [replica] else replica
+        if unnamed[-1:] != [replica]:
+            self.lacks_a_name = True
+            return replica
+        self._used.update(self._aliases.values())  # only their names keep `other` off those
+        return other

@@ -235,6 +235,7 @@ def _record(
         if may_begin_anew and isinstance(lines, list) and run.testbed.clock.has_misled:
             raise SkippedTooSoonError
         run.require_true_clocks(" (use --real-time)")
+        run.coverage.is_network_cut = bool(header.opening and header.opening.only)
         run.coverage.needs_input = not (header.opening or (isinstance(lines, list) and lines))
         return run.finish(on_verdict=on_verdict), played
 

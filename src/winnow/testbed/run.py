@@ -118,10 +118,6 @@ class Run:
         return with_followed_first(self.sought, violation) if self.sought else violation
 
     @property
-    def raced_hosts(self) -> set[str]:
-        return self._unheard.raced
-
-    @property
     def is_over(self) -> bool:
         return self._violation is not None or self.testbed.crash is not None
 

@@ -41,7 +41,7 @@ _FIRST_LOOK_S = 0.0002
 _LONGEST_SLEEP_S = 0.1  # the most real time between two looks that may count as idle
 # For how long a process that has logged a violation may rest before it exits, if that is to count
 # as a crash. The JVM waits for 0.3 s.
-_LAST_WORDS_S = 0.5
+LAST_WORDS_S = 0.5
 
 
 class Testbed(Deployment):
@@ -99,8 +99,8 @@ class Testbed(Deployment):
         """Lets a process that has logged a violation finish its stack, and exit if it is going to.
         A crash says more, and is reported in that case.
         """
-        idle_at_s = self.quiet.idle_clock_s + _LAST_WORDS_S
-        latest_s = self.now_s + _LAST_WORDS_S + self.target.check.grace_s
+        idle_at_s = self.quiet.idle_clock_s + LAST_WORDS_S
+        latest_s = self.now_s + LAST_WORDS_S + self.target.check.grace_s
         while not self.crash and self.quiet.idle_clock_s < idle_at_s and self.now_s < latest_s:
             self._iterate(latest_s - self.now_s)
         self.referee.judge_log()

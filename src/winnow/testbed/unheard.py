@@ -17,41 +17,19 @@ A move is also unheard if the switch's tables drop the announcement. That may be
 it is told apart from a move to a switch that has only just connected, or is not connected at all.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
 from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.testbed.testbed import Testbed
-from winnow.trace.events import Input, Message, Record, Settle
+from winnow.trace.events import Message
 from winnow.trace.sameness import with_unheard_moves
-from winnow.trace.scenarios.fairness import CALM_IN_GRACES
+from winnow.trace.scenarios.fairness import ANSWER_IN_GRACES, CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Witness
-
-
-def hosts_that_may_have_raced(records: Iterable[Record]) -> set[str]:
-    """The hosts that a recording moved on to another switch, with no sign that it had waited for
-    the answer to the move before.
-    """
-    raced: set[str] = set()
-    moves: dict[str, Input] = {}
-    written_us = -1
-    for each in records:
-        if type(each) is Settle:
-            moves.clear()
-        elif type(each) is Message:
-            if moves and each.dest >= 0 and class_of(each.data) is MessageClass.WRITE:
-                written_us = each.time_us
-        elif type(each) is Input and each.line.do == "host-move" and (host := each.line.host):
-            last = moves.get(host, each)
-            has_waited = each.line.after and written_us >= last.time_us
-            if last.line.switch != each.line.switch and not has_waited:
-                raced.add(host)
-            moves[host] = each
-    return raced
 
 
 @dataclass
@@ -59,6 +37,7 @@ class _Announcement:
     switch: int
     place: str  # the host's new port, as a witness names it
     position: int  # of the move, in the trace
+    read_by_s: float  # by then a replica that was told has read it, unless something holds it up
     told: set[int]  # the replicas that were sent the host's ARP
     changes: int  # how many changes the controller had made to the switches by then
     is_calm: bool  # no fault was in force at the move, and none has come since
@@ -70,7 +49,7 @@ class UnheardMoves:
         # Those of `hosts` whose move only a cut-off or deposed replica heard.
         self.by_minority: set[str] = set()
         self.unreported: set[str] = set()  # those of `hosts` whose switch's tables were silent
-        self.raced: set[str] = set()  # the hosts of which two announcements have ever raced
+        self._raced: set[str] = set()  # the hosts of which two announcements have ever raced
         self._overtaken: dict[str, set[str]] = {}  # the places that may have won, for each host
         self._testbed = testbed
         self._has_masters = False
@@ -82,7 +61,7 @@ class UnheardMoves:
         overtaken = self._overtaken.items()
         racing = {host for host, places in overtaken if witness.place in places or not is_at_a_port}
         return with_unheard_moves(
-            witness, self.hosts | racing, self.by_minority, self.unreported, self.raced
+            witness, self.hosts | racing, self.by_minority, self.unreported, self._raced
         )
 
     def note_input(self, line: Line, position: int) -> None:
@@ -107,7 +86,7 @@ class UnheardMoves:
             if line.switch is not None and self._is_announced_once(line):
                 if earlier and earlier.switch != line.switch and self._may_be_pending(earlier):
                     self._overtaken[line.host] = {*overtaken, earlier.place}
-                    self.raced.add(line.host)
+                    self._raced.add(line.host)
                 told = self._told_since(position)
                 if not told and self._is_steady(line.switch):
                     self.unreported.add(line.host)
@@ -118,12 +97,14 @@ class UnheardMoves:
                     told = set()
                 is_calm = testbed.is_whole() and not testbed.exchange.holds_any
                 place = f"port {line.switch}:{line.port}"
+                read_by_s = testbed.now_s + ANSWER_IN_GRACES * testbed.target.check.grace_s
                 self._in_this_burst[line.host] = _Announcement(
-                    line.switch, place, position, told, testbed.network.changes, is_calm
+                    line.switch, place, position, read_by_s, told, testbed.network.changes, is_calm
                 )
         # Until the controller has acted on a move, it is lost if the replicas that were told fail.
         for host, each in self._in_this_burst.items():
-            if each.changes == testbed.network.changes:
+            is_read = testbed.now_s > each.read_by_s and not testbed.exchange.holds_any
+            if each.changes == testbed.network.changes and not is_read:
                 awake = [one for one in each.told if self._is_listening(each.switch, one)]
                 if not any(map(testbed.is_reachable, awake)):
                     self.hosts.add(host)

@@ -93,6 +93,20 @@ class SwitchPicker:
         inner = self.as_recorded(lines)
         return inner.union(*map(self.neighbours, inner))
 
+    def with_spares(self, kept: set[int], lines: Sequence[Line]) -> set[int]:
+        """Adds switches, so that the faults among these inputs take the last neighbour from no
+        switch that has another in the whole network, and do not take the last switch.
+        """
+        sound, kept = self._without_faults(lines), set(kept)
+        for switch in sorted(kept):
+            if not sound[switch] and self._graph[switch].isdisjoint(kept):
+                kept.update(self.neighbours(switch)[:1])
+        for switch in sorted(kept):
+            has_lost_one = not kept.isdisjoint(self._graph[switch] - sound[switch])
+            if has_lost_one and sound[switch].isdisjoint(kept):
+                kept.update(sorted(sound[switch])[:1])
+        return kept
+
     def _named_by(self, line: Line) -> set[int]:
         named = [line.a, line.b, None if line.do == "host-move" else line.switch]
         named += [line.selector.switch if line.selector else None]

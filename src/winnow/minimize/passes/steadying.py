@@ -28,6 +28,7 @@ from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Gap, Subsequence
 from winnow.replay.derive.late import late_edges
 from winnow.replay.graph import Edge, sorted_edges
+from winnow.trace.scenarios.fairness import longest_stretch_in_graces
 from winnow.trace.scenarios.rounds import VARIANTS
 
 # A remedy with this chance goes on after a miss, and when the replays for remedies are used up.
@@ -131,13 +132,15 @@ def longer_outages(bench: Workbench, lead: Trial) -> Iterator[Subsequence]:
     ended = {
         at: inputs[at].failure for at in candidate.inputs if at in bench.candidates.outage_ends
     }
-    lengths_s = {
-        end: max(inputs[end].at_s - inputs[start].at_s, grace_s * _SHORTEST_OUTAGE_IN_GRACES)
-        for end, start in ended.items()
-        if start is not None and start in lead.inputs
-    }
+    lengths_s, longest_s = {}, {}
+    for end, start in ended.items():
+        if start is not None and start in lead.inputs:
+            recorded_s = inputs[end].at_s - inputs[start].at_s
+            lengths_s[end] = max(recorded_s, grace_s * _SHORTEST_OUTAGE_IN_GRACES)
+            fair_s = grace_s * longest_stretch_in_graces(inputs[start].line)
+            longest_s[end] = min(max(fair_s, recorded_s), grace_s)
     for factor in (2, 4, 8, 16):
-        longer_s = {end: round(min(factor * it, grace_s), 2) for end, it in lengths_s.items()}
+        longer_s = {at: round(min(factor * it, longest_s[at]), 2) for at, it in lengths_s.items()}
         if added_s := {end: it for end, it in longer_s.items() if it > gaps_s.get(end, 0.0)}:
             gaps = tuple(Gap(*each) for each in sorted((gaps_s | added_s).items()))
             yield replace(candidate, gaps=gaps)

@@ -12,9 +12,10 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.demands import unended_in
 from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.absent import with_victims_fitted
-from winnow.replay.derive.calm import with_calm_before_moves
+from winnow.replay.derive.fair import recoveries_for, with_calm_before_moves
 from winnow.replay.derive.overlap import Overlap
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
@@ -72,6 +73,7 @@ class Planner:
                     self.lines[mark.number] = mark.record.line
         self.numbers = tuple(self.lines)
         self._first_free_number = max(self.numbers, default=-1) + 1
+        self._unended = unended_in(self._trace)
 
     def topology_of(self, subsequence: Subsequence) -> Topology:
         return subsequence.opening.network_of(self._trace.header.topology)
@@ -115,7 +117,8 @@ class Planner:
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         cues, placed = with_edges(cues, edges, self._burst_of)
-        cues = with_calm_before_moves(cues, study.bursts, violation, study.habits)
+        cues = with_calm_before_moves(cues, study.bursts, self._trace, study.habits)
+        extras += recoveries_for(cues, self._unended, self._trace.header.target)
         if extras:
             cues, placed = with_extras(cues, placed, extras, self._first_free_number)
         if not study.has_local_stores:

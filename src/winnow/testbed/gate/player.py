@@ -12,10 +12,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
-from winnow.trace.scenarios.fairness import CALM_IN_GRACES
+from winnow.trace.scenarios.fairness import CALM_IN_GRACES, factors_for_waits, upsets
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Part, ReplicaName
-from winnow.trace.scenarios.rounds import VARIANTS, undoing_of, with_waits_of
+from winnow.trace.scenarios.rounds import VARIANTS, factor_for_waits, undoing_of, with_waits_times
 from winnow.trace.scenarios.selecting import Renaming
 from winnow.trace.words import describe_selector
 
@@ -41,7 +41,7 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     leaders: dict[str, int] = {}  # who then held each of the target's own roles
     role: str | None = None  # the one that this input follows, in place of the master
     is_extra: bool = False  # the recording does not have this line
-    calm_s: float = 0.0  # no variation may make its wait shorter (replay/derive/calm.py)
+    calm_s: float = 0.0  # no variation may make its wait shorter (replay/derive/fair.py)
     is_moved: bool = False  # out of its recorded burst (replay/derive/overlap.py)
 
     @property
@@ -99,6 +99,9 @@ class Player:
         """Plays a scenario up to `repeat` times, until an invariant is violated or a round cannot
         be judged. With no `first_variant`, all rounds are alike.
         """
+        first = factor_for_waits(first_variant or 0)
+        lines = [cue.line for cue in cues] if repeat > 1 else []
+        least, most = factors_for_waits(lines, self._testbed.target)
         for at in range(repeat):
             self.rounds += 1
             if at:
@@ -110,7 +113,9 @@ class Player:
             variant = 0 if first_variant is None else (first_variant + at) % VARIANTS
             self._cast.begin_round(variant, self._shift_for(self._part) if self._part else 0)
             self._went_in = {}
-            self.play(replace(cue, line=with_waits_of(variant, cue.line)) for cue in cues)
+            # No later round may be less fair than both the first and the lines as they stand.
+            factor = min(max(factor_for_waits(variant), min(least, first)), max(most, first))
+            self.play(replace(cue, line=with_waits_times(factor, cue.line)) for cue in cues)
             if not self._may_go_on():
                 return
 
@@ -131,8 +136,7 @@ class Player:
         for group in undoing_of(lines, self._run.header.topology):
             cues += [*(Cue(line, next(numbers)) for line in group), Cue(SETTLE)]
         # A controller that is recovering may rightly miss a move, back or in the next round.
-        has_fault = any(KINDS[line.do].upsets and not line.selector for line in lines)
-        if has_fault and any(line.do == "host-move" for line in lines):
+        if any(map(upsets, lines)) and any(line.do == "host-move" for line in lines):
             moves = (at for at, cue in enumerate(cues) if cue.line.do == "host-move")
             calm = replace(SETTLE, wait_s=CALM_IN_GRACES * check.grace_s)
             cues.insert(next(moves, len(cues)), Cue(calm))

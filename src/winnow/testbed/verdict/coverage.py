@@ -17,6 +17,7 @@ ENDED_UNJUDGED = (
     "only `crash` was judged at its end"
 )
 NO_INVARIANT = "the target has no invariant, so nothing was judged (name some under [check])"
+_OF_HOSTS = frozenset(("loop", "isolation", "blackhole", HITLESS))
 _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {"do": "settle"})'
 
 
@@ -24,6 +25,7 @@ _IS_EMPTY = 'the scenario is empty (to judge the start alone, give it the line {
 class RunCoverage:
     target: Target
     is_fuzzing: bool
+    is_network_cut: bool = False  # its scenario keeps only some switches, as a result's does
     needs_input: bool = False  # it does not, if its scenario asks to have the start alone judged
     inputs: list[int] = field(default_factory=list)  # the numbers of those that have gone in
     has_upgraded: bool = False
@@ -74,11 +76,15 @@ class RunCoverage:
         return self._why_not_judged() or self._why_not_upgraded()
 
     def _why_not_judged(self) -> str:
-        if not self.target.check.names:
+        names = self.target.check.names
+        if not names:
             return NO_INVARIANT
-        if self.without_work:
-            return f'the invariant "{self.without_work[0]}" judged nothing'
-        at_settles = [name for name in self.target.check.names if name not in AT_ONCE]
+        # A bug that needs no hosts is tested on switches that may have none.
+        excused = _OF_HOSTS.intersection(self.without_work if self.is_network_cut else ())
+        excused = frozenset() if excused.issuperset(names) else excused
+        if idle := [name for name in self.without_work if name not in excused]:
+            return f'the invariant "{idle[0]}" judged nothing'
+        at_settles = [name for name in names if name not in (*AT_ONCE, *excused)]
         if not at_settles:
             return ""
         if {*at_settles} <= {*self.idle_invariants}:

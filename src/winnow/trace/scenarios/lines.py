@@ -212,6 +212,15 @@ class Line(Struct, frozen=True, omit_defaults=True):
         topology = topology.with_hosts_at(self.starts)
         return topology.restricted_to(frozenset(self.only)) if self.only else topology
 
+    def within(self, earlier: "Line | None") -> "Line | None":
+        """The one first line that gives the network of this one, if it is applied to that of an
+        `earlier` first line. None if neither changes the topology.
+        """
+        lines = (earlier or SETTLE, self)
+        starts = tuple({each.host: each for line in lines for each in line.starts}.values())
+        both = Line("settle", only=self.only or lines[0].only, starts=starts)
+        return both if both.is_opening else None
+
 
 SETTLE = Line("settle")
 

@@ -60,9 +60,8 @@ def factor_for_waits(variant: int) -> float:
     return _FACTORS_FOR_WAITS[variant % VARIANTS // _VARIANTS_WITH_ONE_FACTOR]
 
 
-def with_waits_of(variant: int, line: Line) -> Line:
+def with_waits_times(factor: float, line: Line) -> Line:
     """Scales the plain waits of a line. How long it waits for an event stays as it is."""
-    factor = factor_for_waits(variant)
     if factor == 1:
         return line
     orderings = tuple(

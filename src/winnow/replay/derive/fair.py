@@ -1,0 +1,100 @@
+"""Keeps a replay's plan fair to the controller where leaving inputs out would seldom do so.
+
+A host announces its move only once, and a correct controller may miss that while it recovers:
+
+    recorded    the store starts again,  6 s,  h1 moves      frames go to h1's old port: a bug
+    a cut       the store starts again,  h1 moves            so they do if the lease is not yet back
+
+demands.py would refuse that cut, and the search would have to guess the wait again. So every plan
+keeps as much of the recorded time as trace/scenarios/fairness.py asks for.
+
+And a crash may end a recording while a channel is down, before the input that would have ended
+that. A build that does not crash must still get that input, so every plan has it.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from winnow.replay.attempt import Extra
+from winnow.replay.derive import limits
+from winnow.replay.derive.reading import Mark
+from winnow.replay.history import Habits
+from winnow.replay.plan import keeping_its_calm
+from winnow.testbed.gate.player import Cue
+from winnow.trace.events import Trace
+from winnow.trace.scenarios.fairness import Disturbance, Faults
+from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.targets.target import Target
+
+# The crash may come so much later in a replay.
+_CRASH_MARGIN, _CRASH_SLACK_S = 1.25, 0.05
+
+
+def with_calm_before_moves(
+    cues: Sequence[Cue], bursts: Sequence[list[Mark]], recording: Trace, habits: Habits
+) -> list[Cue]:
+    """`bursts` are the recording's, of which `cues` has some inputs and the settles after them.
+
+    No wait becomes longer than it was recorded.
+    """
+    calmed = list(cues)
+    if not any(cue.line.do == "host-move" for cue in cues):
+        return calmed
+    marks, faults = _marks_of(cues, bursts), Faults(recording.header.target)
+    waited_out: set[Disturbance] = set()
+    for move, cue in enumerate(cues):
+        before = faults.disturbances_before(cue.line) if cue.line.do == "host-move" else ()
+        for disturbance in sorted(set(before) - waited_out, reverse=True):
+            span, left_s = range(move, disturbance.at, -1), disturbance.calm_s
+            # With no settle to wait for it, a process needs its time to start as well.
+            is_starting = KINDS[cues[disturbance.at].line.do].starts_process
+            if is_starting and all(cues[at].number is not None for at in span):
+                left_s += recording.summary.startup_s
+            if marks[move].time_us - marks[disturbance.at].done_us >= 1e6 * left_s:
+                waited_out.add(disturbance)
+            left_s -= sum(calmed[at].calm_s for at in span)
+            for at in span:
+                recorded_s = (marks[at].time_us - marks[at - 1].done_us) / 1e6
+                kept_s = calmed[at].calm_s
+                wait_s = round(min(recorded_s, kept_s + left_s), 3)
+                is_wanted = wait_s > kept_s and limits.is_long_wait(wait_s, habits)
+                if is_wanted and not _follows_events(cues[at]):
+                    left_s -= wait_s - kept_s
+                    calmed[at] = replace(cues[at], calm_s=wait_s)
+        faults.take(move, cue.line)
+    return [*map(keeping_its_calm, calmed)]
+
+
+def _marks_of(cues: Sequence[Cue], bursts: Sequence[list[Mark]]) -> list[Mark]:
+    """The recorded step of each cue. That of a settle ended the burst of the input before it."""
+    inputs = {mark.number: (mark, burst[-1]) for burst in bursts for mark in burst}
+    marks, settle = [], bursts[0][-1]
+    for cue in cues:
+        mark, settle = (settle, settle) if cue.number is None else inputs[cue.number]
+        marks.append(mark)
+    return marks
+
+
+def _follows_events(cue: Cue) -> bool:
+    """Such a line would miss its moment if it first had to wait."""
+    return bool(cue.line.after) or any(it.first or it.then for it in cue.line.orderings)
+
+
+def recoveries_for(
+    cues: Sequence[Cue], unended: Mapping[int, float], target: Target
+) -> Iterator[Extra]:
+    """Yields the inputs that end a plan's brief faults, if the recording had no time to.
+
+    `unended` says for how many seconds each of those had lasted, by its number.
+    """
+    inputs = {cue.number: cue.line for cue in cues if cue.number is not None}
+    if unended.keys().isdisjoint(inputs):
+        return
+    faults = Faults(target)
+    for number, line in inputs.items():
+        faults.take(number, line)
+    brief = sorted(unended.keys() & faults.brief.keys())
+    for at, recovery in enumerate(filter(None, (undo_of(inputs[number]) for number in brief))):
+        wait_s = 0.0 if at else round(_CRASH_MARGIN * unended[brief[0]] + _CRASH_SLACK_S, 3)
+        yield Extra(next(reversed(inputs)), replace(recovery, wait_s=wait_s), is_after=True)
