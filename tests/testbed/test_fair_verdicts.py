@@ -373,6 +373,30 @@ def test_a_failed_write_excuses_only_a_death_that_may_be_over_it(
     assert verdict_of(run(tmp_path, target, *lines)) == verdict
 
 
+@pytest.mark.parametrize("has_had_the_fault", [False, True])
+def test_a_death_of_a_disk_that_was_really_full_for_a_moment_blames_no_build(
+    tmp_path: Path, has_had_the_fault: bool
+) -> None:
+    writes = "dead_ports and os.system('cp router.py /dev/full') and os._exit(1); changed_s.append("
+    target = patched(router(), "changed_s.append(", writes)
+    fault = [{"do": kind, "replica": 0} for kind in ("disk-full", "disk-free")] * has_had_the_fault
+    summary = run(tmp_path, target, *fault, SETTLE, LINK_DOWN | {"wait": 40}).summary
+    assert summary.violation and summary.trouble and summary.trouble.reason is Reason.DISK_FULL
+    every_time = toys.run(tmp_path, target, LINK_DOWN, options=Options(settles_doubt=True))
+    assert every_time.summary.outcome.reason is Reason.VIOLATION
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an answer to the disk")
+def test_an_unrelated_abort_while_a_disk_is_full_is_a_crash(tmp_path: Path) -> None:
+    target = patched(
+        router("exits-on-a-full-disk"),
+        "os._exit(1)",
+        "print('assertion failed: no route'), os.abort()",
+    )
+    full, free = ({"do": kind, "replica": 0} for kind in ("disk-full", "disk-free"))
+    assert verdict_of(run(tmp_path, target, full, LINK_DOWN, SETTLE, free)) == "crash"
+
+
 def test_a_process_may_drain_for_a_while_before_it_exits_over_a_full_disk(tmp_path: Path) -> None:
     drains = "asyncio.get_running_loop().call_later(20, os._exit, 1)"
     target = patched(router("exits-on-a-full-disk"), "os._exit(1)", drains)

@@ -269,6 +269,7 @@ class Deployment:
         if self.evidence:
             self.evidence.note_line(process, self.exchange.now_us, line)
         self.log_watch.saw(process, line)
+        self.full_disks.note_line(process, line, self.now_s)
         if "exception" in self.target.check.invariants:
             self.tracebacks.saw(self.machines[process.machine].members[process.name], line)
         if self.log_watch.may_have_missed(line):

@@ -26,6 +26,7 @@ from winnow.trace.violation import Violation
 _SHORT_OF_MEMORY = Trouble(
     Reason.OUT_OF_MEMORY, "the kernel had killed some process for lack of memory"
 )
+LOGGED_FULL_DISK = Trouble(Reason.DISK_FULL, "a process logged that its disk was full")
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,7 @@ class Facts:
     later_code: str = ""  # how it may have run other code than the recorded build's
     why_time_shows: str = ""  # how the controller may have noticed that time was skipped
     is_steered: bool = False  # by a seed that the fuzzer drew, and that no user asked for
+    has_logged_a_full_disk: bool = False  # in a recording, and no `disk-full` explains that
     crashed_short_of_memory: bool = False
     has_drifted: bool = False  # the master changed, though no input gave it a reason to
     hang: str = ""  # what has shown a deadlock or an endless loop
@@ -66,7 +68,8 @@ def _doubt(facts: Facts) -> Trouble | None:
     if facts.why_time_shows:
         return Trouble(Reason.SKIPPED_TIME, f"time was skipped though {facts.why_time_shows}")
     is_unprovoked = facts.violation is not None and facts.violation.after_input is None
-    return facts.strain.doubt(was_odd=is_unprovoked or facts.has_drifted)
+    of_the_machine = facts.strain.doubt(was_odd=is_unprovoked or facts.has_drifted)
+    return of_the_machine or (LOGGED_FULL_DISK if facts.has_logged_a_full_disk else None)
 
 
 def _first_gap(facts: Facts) -> RunOutcome | None:

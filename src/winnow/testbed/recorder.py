@@ -14,6 +14,7 @@ from winnow.testbed.errors import ControllerError, SkippedTooSoonError, StartErr
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue, Player
+from winnow.testbed.judgement import LOGGED_FULL_DISK
 from winnow.testbed.opening import new_header, open_run
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run
@@ -161,9 +162,12 @@ def _ends_alike(doubted: Summary, again: Summary | None) -> bool:
 
 
 def _was_left_alone(run: Summary) -> bool:
-    """A large network makes Winnow lag at every start, however calm the machine is."""
+    """A large network makes Winnow lag at every start, however calm the machine is. And if a disk
+    that has room is said to be full in a second run too, that is the controller's doing.
+    """
     trouble = run.outcome.trouble
-    return not trouble or (trouble.reason is Reason.FROZEN and not run.frozen_s)
+    has_only_lagged = trouble is not None and trouble.reason is Reason.FROZEN and not run.frozen_s
+    return trouble in (None, LOGGED_FULL_DISK) or has_only_lagged
 
 
 def _cleared_of_doubt(

@@ -350,7 +350,8 @@ class Run:
         testbed, coverage = self.testbed, self._coverage_so_far()
         strain = self.stop()
         # A search confirms its hits in real time itself, except those of a result's neighbours.
-        is_last_word = self.header.made_by != "replay" or testbed.options.is_varied
+        is_recording = self.header.made_by != "replay"
+        is_last_word = is_recording or testbed.options.is_varied
         return Facts(
             self.violation,
             strain,
@@ -362,6 +363,7 @@ class Run:
             later_code=self._later_code,
             why_time_shows=self._why_time_shows if is_last_word else "",
             is_steered=self.header.is_steered_by_the_fuzzer,
+            has_logged_a_full_disk=is_recording and testbed.full_disks.has_met_a_real_one,
             crashed_short_of_memory=testbed.crashed_short_of_memory,
             hang=self.prober.hang or "",
             may_have_looped=testbed.spin_watch.may_have_looped,

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+import trustme
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
@@ -193,6 +194,16 @@ def test_switches_speak_openflow_over_tls_with_a_certificate_of_their_own(tmp_pa
     trace = run(tmp_path, target, *reboot, SETTLE, LINK_DOWN)
     assert flow_mods(trace, 1) and trace.summary.violation is None
     assert not (trace.summary.warnings or trace.summary.unjudged)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a switch checks no certificate")
+def test_a_controller_that_shows_the_switches_a_foreign_certificate_does_not_pass(
+    tmp_path: Path,
+) -> None:
+    foreign = trustme.CA().issue_cert("localhost").private_key_and_cert_chain_pem.bytes()
+    target = replace(toy(TLS="{tls_ca} {here}/foreign.pem"), openflow=OpenFlowSpec(tls=True))
+    target = replace(target, files=(*target.files, TargetFile("foreign.pem", foreign)))
+    assert run(tmp_path, target, LINK_DOWN).summary.outcome.ending != "clean"
 
 
 def getting_ready(if_only: str) -> Target:

@@ -62,3 +62,9 @@ def test_it_ends_at_once_if_the_clock_jumps_past_its_time_also_in_real_time(wait
 
 def test_a_wait_for_a_length_of_time_keeps_it() -> None:
     assert waited_s("time.sleep(3600)", -1800) == pytest.approx(3600, abs=100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timekeeper drops that flag")
+def test_a_jump_cancels_a_timerfd_that_has_asked_for_that() -> None:
+    sets = "libc.timerfd_settime(fd := libc.timerfd_create(0, 0), 3, setting, None)"
+    assert waited_s(f"{sets}; libc.read(fd, semaphore, 8)", -1800) < 100

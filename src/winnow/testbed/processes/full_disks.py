@@ -9,6 +9,9 @@ up to `startup`. But if further inputs have come meanwhile, those may be why it 
 
 A segfault is never such an answer. Nor is a death with a stack that says nothing of a full disk,
 once the process has had room again, has come to rest and has been given a further input.
+
+The machine's own disk may be full for a moment too, which no look at its free room need see. The
+only sign of that is a process that logs the system's words for it, with no fault to explain them.
 """
 
 import re
@@ -20,11 +23,13 @@ from pathlib import Path
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes.member import Member
 from winnow.testbed.processes.process import Process
+from winnow.testbed.system.addresses import ProcessId
 from winnow.trace.crashes import frame_in
 from winnow.trace.targets.target import Check
 
 _LAST_LINES = 5  # a log that ends with a stack has a frame among so many
 _FAULTS = signal.SIGSEGV, signal.SIGILL, signal.SIGFPE
+_NO_SPACE = "o space left on device"  # Go begins it with a small letter
 _NO_ROOM = re.compile("no space left|ENOSPC|file too large|EFBIG|disk (is )?full", re.IGNORECASE)
 
 
@@ -37,6 +42,9 @@ class FullDisks:
         self._hiding: set[Member] = set()  # those whose failed writes may leave no sign
         self._last_input_s = self._rested_s = self._rested_before_an_input_s = -inf
         self.doubt = ""
+        self.has_met_a_real_one = False
+        self._last_freed_s = -inf
+        self._complainers: set[ProcessId] = set()  # of Winnow's fault, as they may for ever
 
     def fill(self, members: list[Member]) -> bool:
         newly_full = [each for each in members if each not in self.members]
@@ -49,11 +57,17 @@ class FullDisks:
         freed = self.members.intersection(members)
         for member in freed:
             self._refuse_writes(member, False)
-            self._freed_s[member] = now_s
+            self._freed_s[member] = self._last_freed_s = now_s
             member.is_due |= member in self._awaiting_room
         self.members -= freed
         self._awaiting_room -= freed
         return bool(freed)
+
+    def note_line(self, process: ProcessId, line: str, now_s: float) -> None:
+        if _NO_SPACE in line:
+            if self.members or now_s - self._last_freed_s < self._check.startup_s:
+                self._complainers.add(process)
+            self.has_met_a_real_one |= process not in self._complainers
 
     def note_settled(self, now_s: float) -> None:
         self._rested_s = now_s
@@ -63,6 +77,7 @@ class FullDisks:
 
     def note_started(self, member: Member) -> None:
         self._awaiting_room.discard(member)
+        self._complainers.discard(member.id)
         if self._freed_s.pop(member, None) is not None or member in self.members:
             self._clock.take_refused_write(member.id)  # any such write was of its last life
         if member in self.members:
