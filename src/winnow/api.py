@@ -9,7 +9,8 @@
         assert api.replay(result, times=5, target="mended/target.toml").counts.clean == 5
 
 The names in `__all__` are the supported ones. Every function runs on this machine and returns when
-it is done. A mistake in a file or an argument raises BadInputError, whose text says how to mend it.
+it is done. Each run has a process of its own, so threads and pools may call them.
+A mistake in a file or an argument raises BadInputError, whose text says how to mend it.
 docs/python.md is the guide.
 """
 
@@ -27,6 +28,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from winnow.apart import call_apart
 from winnow.fixes.comparable import failed_build
 from winnow.fixes.counts import Counts, count
 from winnow.fixes.judging import judged_by, run_under_each_judge
@@ -41,7 +43,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import FlawError
 from winnow.trace.output import output_of
-from winnow.trace.saving import protecting_inputs
+from winnow.trace.saving import check_output, protecting_inputs
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets import target_file
@@ -152,7 +154,7 @@ def record(
     """
     target, network = _target(target), load_topology(os.fspath(topology))
     lines = _lines_of(scenario, target, network)
-    return _traced(out, lambda path: recorder.record(target, network, lines, path, _WATCHFUL))
+    return _traced(out, partial(recorder.record, target, network, lines, options=_WATCHFUL))
 
 
 @protecting_inputs()
@@ -169,7 +171,7 @@ def fuzz(
     _require("seed", seed, _Seed)
     _require("events", events, _Events)
     target, network = _target(target), load_topology(os.fspath(topology))
-    return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path, _WATCHFUL))
+    return _traced(out, partial(campaign.fuzz, target, network, seed, events, options=_WATCHFUL))
 
 
 def replay(
@@ -194,7 +196,8 @@ def replay(
     build = None if target is None else _target(target)
     if judge is not None:
         build = judged_by(_target(judge), build or failed_build(failing.cover))
-    attempts = run_under_each_judge(LocalReplays(jobs), [ReplayOrder(failing, build)] * times)
+    orders = [ReplayOrder(failing, build)] * times
+    attempts = call_apart(partial(run_under_each_judge, LocalReplays(jobs), orders))
     if attempts and not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
     return ReplaySummary(attempts, count(attempts))
@@ -217,9 +220,7 @@ def minimize(
         if isinstance(trace, Trace):
             source.write_bytes(file.encode_trace(trace))
         result = Path(out).absolute() if out is not None else Path(name) / "minimal.trace"
-        # The search runs in a process of its own, because it forks hundreds of times, and the
-        # caller may be large or have threads.
-        command = [sys.executable, "-m", "winnow", "minimize", str(source), "-o", str(result)]
+        command = [sys.executable, "-P", "-m", "winnow", "minimize", str(source), "-o", str(result)]
         command += ["--json", *(["--jobs", str(jobs)] if jobs else [])]
         command += [] if max_seconds is None else ["--max-seconds", str(max_seconds)]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -261,8 +262,9 @@ def _lines_of(
         return load_scenario(path, topology, target.replicas, target=target)
 
 
-def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:
+def _traced(out: PathLike | None, run: Callable[..., object]) -> Trace:
     with _scratch() as name:
         path = Path(name) / "run.trace" if out is None else Path(out)
-        run(path)
+        check_output(path)  # only this process knows which files the call has read
+        call_apart(partial(run, out=path))
         return file.read_trace(path)

@@ -16,6 +16,7 @@ Winnow's until it meets such a file.
 import re
 import warnings
 from collections.abc import Generator, Iterator
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -134,6 +135,7 @@ class ResultTest(_WinnowTest):
     """
 
     def runtest(self) -> None:
+        from winnow.apart import call_apart
         from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
         from winnow.fixes.clearing import check_build
         from winnow.fixes.replaying import FailingTrace, LocalReplays
@@ -142,7 +144,8 @@ class ResultTest(_WinnowTest):
         trace = FailingTrace(f"trace {self.path.name}", read_trace_bytes(self.path))
         confidence = float(self.config.getini("winnow_confidence") or DEFAULT_CONFIDENCE)
         assurance = Assurance(confidence, int(self.config.getini("winnow_replays")))
-        found = check_build([trace], _target(self.config), LocalReplays(None), assurance)
+        target = _target(self.config)
+        found = call_apart(partial(check_build, [trace], target, LocalReplays(None), assurance))
         if found.verdict != "fixed":
             what = "The bug is back" if found.verdict == "still-there" else "It could not be judged"
             advice = f"`winnow report {self.path}` tells its story."
@@ -178,7 +181,7 @@ class ScenarioTest(_WinnowTest):
         name = self.path.name.removesuffix(_SCENARIO).removesuffix(".jsonl")
         own = self.path.with_name(f"{name}.topology.json")
         shared: str = self.config.getini("winnow_topology")
-        if own.exists():
+        if own.exists() or own.is_symlink():  # a link that leads nowhere fails as it is read
             return own
         if not shared:
             pytest.fail(f"set winnow_topology, or put the network in {own}", pytrace=False)

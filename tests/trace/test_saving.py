@@ -88,3 +88,15 @@ def test_the_longest_name_is_written_and_a_longer_one_is_refused_in_words(tmp_pa
     save(tmp_path / ("n" * 255), b"new")
     with pytest.raises(CannotSaveError, match="too long"):
         save(tmp_path / ("n" * 256), b"new")
+
+
+@pytest.mark.parametrize("names", [("x" * 60 + "-1", "x" * 60 + "-2"), ("same", "same")])
+def test_two_writers_of_one_process_id_share_no_draft(
+    tmp_path: Path, names: tuple[str, str]
+) -> None:
+    first, second = (tmp_path / name for name in names)
+    with saving(second) as slower:
+        slower.write(b"second")
+        save(first, b"first")
+        assert first.read_bytes() == b"first"
+    assert second.read_bytes() == b"second"

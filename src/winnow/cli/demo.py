@@ -72,7 +72,7 @@ def _sweeper_of(farm: str) -> subprocess.Popen[bytes]:
 
     That also happens if the demo is killed, and no signal from the terminal reaches it.
     """
-    command = [sys.executable, "-m", "winnow.farm.operate.sweeper", farm]
+    command = [sys.executable, "-P", "-m", "winnow.farm.operate.sweeper", farm]
     return subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True)
 
 
@@ -98,7 +98,7 @@ class _Shell:
         return json.loads(self.text(*words, "--json"))
 
     def text(self, *words: object) -> str:
-        command = [sys.executable, "-m", "winnow", *map(str, words)]
+        command = [sys.executable, "-P", "-m", "winnow", *map(str, words)]
         done = subprocess.run(
             command, env=self.env, capture_output=True, text=True, pass_fds=self._held
         )

@@ -11,6 +11,7 @@ import signal
 import sys
 import traceback
 from contextlib import suppress
+from pathlib import Path
 from typing import Annotated, Any, NoReturn
 
 import typer
@@ -98,7 +99,11 @@ class _Commands(TyperGroup):
         try:
             with protecting_inputs():
                 return super().invoke(ctx)
-        except (typer.Exit, typer.TyperException):
+        except typer.Exit:
+            raise
+        except typer.TyperException as error:
+            if invocation.wants_json and hasattr(error, "format_message"):
+                _fail(error.format_message(), Status.BAD_INPUT)
             raise
         except BadInputError as error:
             if isinstance(error, ControllerError) and error.reason is Reason.UNCONFIRMED:
@@ -201,6 +206,7 @@ def _repeat_a_lost_interrupt(lost: "sys.UnraisableHookArgs") -> None:
 
 def main() -> None:
     sys.unraisablehook = _repeat_a_lost_interrupt
+    sys.stderr = sys.stderr or Path(os.devnull).open("w")  # noqa: SIM115 (it was closed)
     # If our parent has had it ignored, every command that we run would seem to exit with 0.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     try:

@@ -156,11 +156,15 @@ def _idle_cores() -> int:
     return max(1, round(meter.idle_cores() or 0))
 
 
+def _tell_nobody(*_: object) -> None:
+    """It is no lambda, so that `LocalReplays` can be sent to another process."""
+
+
 class LocalReplays:
     def __init__(
         self,
         jobs: int | None,
-        tell: Callable[[ReplayOrder, Attempt], None] = lambda *_: None,
+        tell: Callable[[ReplayOrder, Attempt], None] = _tell_nobody,
         deadline_s: float = math.inf,
     ) -> None:
         """With no `jobs`, it begins with one replay on each idle core, and may grow to all cores.

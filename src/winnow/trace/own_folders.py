@@ -5,6 +5,7 @@ mark in each folder that a later process may have to clear away, and clears away
 """
 
 import fcntl
+import os
 import tempfile
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -13,6 +14,18 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.removal import locked, remove_folder
 
 MARK = ".made-by-winnow"
+_OUTPUT_MARK = ".winnow-output"  # such a folder is the user's to remove, but is part of no build
+
+
+def make_output_folder(folder: Path) -> None:
+    """One that is there already may hold the user's own files too, and so gets no mark."""
+    with suppress(FileExistsError):
+        folder.mkdir(parents=True)
+        (folder / _OUTPUT_MARK).touch()
+
+
+def is_output_folder(folder: Path) -> bool:
+    return os.path.lexists(folder / _OUTPUT_MARK)
 
 
 def mark_as_own(folder: Path) -> None:

@@ -10,6 +10,7 @@ is written to as it is, and any other special file is refused.
 """
 
 import os
+import secrets
 import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -79,7 +80,8 @@ def saving(path: Path, is_scratch: bool = False) -> Iterator[BinaryIO]:
     with _reported_for(path):
         is_stream = path.exists() and _is_stream(path)
         final = Path(os.path.realpath(path))  # a symbolic link stays, and its file is replaced
-        name = f".{final.name[:_NAME_IN_A_DRAFT]}.{os.getpid()}.partial"
+        # A process id would not do, since threads and containers have the same one.
+        name = f".{final.name[:_NAME_IN_A_DRAFT]}.{secrets.randbits(64)}.partial"
         draft = None if is_stream else final.parent / name
         stream = path.open("ab") if draft is None else _opened_afresh(draft, final)
     try:
@@ -112,7 +114,6 @@ def _is_stream(path: Path) -> bool:
 def _opened_afresh(draft: Path, final: Path) -> BinaryIO:
     """Opens a draft with no more permissions than the file that it is to replace has."""
     mode = stat.S_IMODE(final.stat().st_mode) | stat.S_IRUSR if final.exists() else 0o666
-    draft.unlink(missing_ok=True)
     return os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb")
 
 

@@ -221,3 +221,45 @@ def test_a_search_ends_though_a_second_signal_comes_while_the_first_is_raised_ag
         main.main()
     """
     assert status_of_a_search(tmp_path, program) == 130
+
+
+@pytest.mark.parametrize("option", ["--logs", "--keep"])
+def test_a_replay_whose_files_cannot_be_kept_still_gives_its_verdict(
+    tmp_path: Path, option: str
+) -> None:
+    trace = failure(tmp_path, make_target(tmp_path / "toy", "def react(switch):\n    assert 0"))
+    program = """
+import errno, os
+from winnow.cli.main import main
+def full(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
+os.fsync = full
+main()
+"""
+    words = "replay", str(trace), option, str(tmp_path / "kept"), "--json"
+    done = subprocess.run([sys.executable, "-c", program, *words], capture_output=True, text=True)
+    assert (done.returncode, json.loads(done.stdout).get("reproduced")) == (1, 1)
+    assert "could not be kept" in done.stderr
+
+
+def test_a_mistake_in_the_arguments_is_told_in_json() -> None:
+    status, answer, _ = winnow("replay", "any.trace", "--times", 0)
+    assert status == 2 and "--times" in answer["error"]
+
+
+def test_a_closed_stderr_changes_neither_the_status_nor_the_json(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert 0")
+    words = "fuzz", str(target), "-t", "ring:4", "-o", str(tmp_path / "run.trace"), "--json"
+    command = ["sh", "-c", 'exec "$@" 2>&-', "sh", sys.executable, "-m", "winnow", *words]
+    done = subprocess.run(command, stdout=subprocess.PIPE)
+    assert done.returncode == 1 and json.loads(done.stdout)["violation"]
+
+
+def test_a_search_on_the_whole_topology_does_not_carry_on_one_that_cut_it(tmp_path: Path) -> None:
+    target = make_target(tmp_path / "toy", "def react(switch):\n    assert 0")
+    words = "minimize", failure(tmp_path, target, 1, "ring:40"), "--work", tmp_path / "work"
+    sizes = []
+    for name, options in (("cut", ()), ("whole", ("--no-topology",))):
+        assert winnow(*words, "-o", tmp_path / name, *options)[0] == 0
+        sizes.append(len(read_trace(tmp_path / name).header.topology.switches))
+    assert sizes[0] < sizes[1] == 40

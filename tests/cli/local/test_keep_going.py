@@ -18,16 +18,18 @@ import msgspec
 import pytest
 
 from bench.farm.rig import wait_until
-from tests.cli.test_commands import WINNOW, winnow
+from tests.cli.test_commands import WINNOW, as_json, winnow
 from tests.fixes.scripted import build
 from tests.night.toys import record_cuts, toy_target
 from winnow.builds.trees import ProvidedTree
 from winnow.cli.local import keep_going
 from winnow.farm.intake.desk import Frontend
 from winnow.farm.intake.shapes import NightRequest
-from winnow.farm.model.jobs import Receipt
+from winnow.farm.model.jobs import CampaignPlan, Receipt
 from winnow.farm.operate import folder_storage
 from winnow.farm.operate.one_process import OneProcessNight
+from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.farm.worker.fuzzing import Fuzzing
 from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -297,3 +299,29 @@ def test_the_first_runs_violation_keeps_its_trace_though_it_gets_no_verdict(
     # A worker leaves such a trace among the blobs.
     kept.rename(tmp_path / "night" / "blobs" / blob_id(data))
     assert [each.read_bytes() for each in night.unjudged(0)] == [data]
+
+
+def test_an_interrupted_night_counts_the_runs_that_had_ended(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ended, take = [], Fuzzing._take
+
+    async def take_and_note(fuzzing: Fuzzing, ran: ChildAnswer, plan: CampaignPlan) -> None:
+        await take(fuzzing, ran, plan)
+        ended.append(ran.outcome.ending)
+
+    monkeypatch.setattr(Fuzzing, "_take", take_and_note)
+    target, network = load_target(toy_target(tmp_path / "toy")), load_topology("ring:4")
+    night = OneProcessNight(tmp_path / "night", lambda _: None)
+    request = NightRequest(target, {"ring:4": network}, 3600, 1, 200)
+    report = asyncio.run(night.run(request, 1, lambda _: ended.count("clean") >= 3))
+    assert report.outcomes.count("clean") >= 3
+
+
+def test_what_winnow_writes_in_a_targets_folder_makes_no_new_build(tmp_path: Path) -> None:
+    settings = toy_target(tmp_path / "toy", "crash") / "target.toml"
+    settings.write_text(f'files = ["."]\n{settings.read_text()}')
+    before = load_target(settings).files
+    assert _night(settings, "ring:4", tmp_path / "toy" / "night", 3)[0] == 1
+    as_json("fuzz", settings, "-t", "ring:4", "-o", tmp_path / "toy" / "run.trace", status=1)
+    assert load_target(settings).files == before

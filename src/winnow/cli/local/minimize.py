@@ -109,6 +109,7 @@ def minimize(
     replayer = Replayer(trace)
     search = Search(outline_of(trace, replayer.study.profile), limits)
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
+    heading += "" if topology else ", on the whole topology"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
     driver = Driver(search, folder, replayer.attempt, out)
     replayer.noise.may_repeat = driver.counter.claim

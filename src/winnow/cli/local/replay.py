@@ -6,7 +6,8 @@ import os
 import tempfile
 import time
 from collections import Counter
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -161,8 +162,9 @@ def replay(
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
             if runs:
-                folder = completed(runs, attempt.run_id, log).rename(runs.with_name(log.stem))
-                note(f"  Its evidence is in {folder}")
+                with _verdict_kept("evidence"):
+                    folder = completed(runs, attempt.run_id, log).rename(runs.with_name(log.stem))
+                    note(f"  Its evidence is in {folder}")
             seen = attempt.violation or attempt.doubted_violation
             is_sought = attempt.outcome == "reproduced" or (
                 attempt.doubted_violation
@@ -177,11 +179,12 @@ def replay(
                 note(f"  {doubt}")
             is_finding = seen is not None and not is_sought
             kept = None
-            if logs is not None and log.exists():
-                kept = logs / log.name
-                save(kept, log.read_bytes())
-            elif is_finding:
-                kept = _keep_beside(log, trace_path, attempt)
+            if log.exists() and (logs or is_finding):
+                beside = f"{trace_path.stem}.finding-{attempt.run_id[:8]}.trace"
+                place = logs / log.name if logs else trace_path.with_name(beside)
+                with _verdict_kept("log"):
+                    save(place, log.read_bytes())
+                    kept = place
             if is_finding:
                 if kept:
                     note(f"  That is a finding of its own: {kept}")
@@ -258,12 +261,12 @@ def _fields(attempt: Attempt) -> dict[str, object]:
     return {name: getattr(attempt, name) for name in names}
 
 
-def _keep_beside(log: Path, trace_path: Path, attempt: Attempt) -> Path | None:
-    """Saves the log of a replay that found another violation beside the trace."""
-    kept = trace_path.with_name(f"{trace_path.stem}.finding-{attempt.run_id[:8]}.trace")
+@contextmanager
+def _verdict_kept(what: str) -> Iterator[None]:
+    """A file that cannot be written takes nothing from what the replays have shown."""
     try:
-        save(kept, log.read_bytes())
+        yield
     except (OSError, CannotSaveError) as error:
-        note(f"  Its log could not be kept ({error}); name a folder with --logs.")
-        return None
-    return kept
+        note(
+            f"  Its {what} could not be kept ({error}); name another folder with --logs or --keep."
+        )

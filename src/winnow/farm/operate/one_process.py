@@ -40,6 +40,7 @@ from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import is_trace_file, parse_cover
+from winnow.trace.own_folders import make_output_folder
 from winnow.trace.removal import remove_folder
 from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
@@ -48,6 +49,7 @@ from winnow.trace.words import counted
 _LINK_TO_WORKERS = ".winnow-workers"  # to their temporary folder, while the command runs
 POLL_S = 0.25
 _OUTBOXES_WITHIN_S = 120.0
+_REPORTS_WITHIN_S = 5.0
 
 
 class NoSandbox(Sandbox):
@@ -70,6 +72,7 @@ class OneProcessNight:
     def __init__(self, folder: Path, on_failure: Callable[[Job], None]) -> None:
         """`on_failure` gets a failure's job when it is found, and again when the job has ended."""
         try:
+            make_output_folder(folder)
             for name in ("failures", "results", "unjudged"):
                 (folder / name).mkdir(parents=True, exist_ok=True)
             self._lock = (folder / "lock").open("w")
@@ -180,11 +183,10 @@ class OneProcessNight:
                     )
                 with suppress(StoreError):
                     await self._take_over_outboxes(Path(scratch))
-                    job = await self._follow(request, should_stop)
+                    job = await self._follow(request, should_stop, nodes[1:])
                     await self._wait_for_outboxes(Path(scratch))
                     # A worker may still find a failure, so the coordinator must outlast them all.
-                    for worker in nodes[1:]:
-                        worker.cancel()
+                    _dismiss(nodes[1:])
                     await asyncio.gather(*nodes[1:], return_exceptions=True)
                     await self._take_what_is_left(Path(scratch))
                     await self.coordinator.triage.refresh()
@@ -221,7 +223,12 @@ class OneProcessNight:
                 lines.append(f"A failing trace that it could not take is lost: {error}")
         return lines
 
-    async def _follow(self, request: NightRequest, should_stop: Callable[[Job], bool]) -> Job:
+    async def _follow(
+        self,
+        request: NightRequest,
+        should_stop: Callable[[Job], bool],
+        workers: list[asyncio.Task[None]],
+    ) -> Job:
         catalog, nights = self.coordinator.catalog, self.coordinator.nights
         for killed in list(nights.open):  # its command did not live to end it
             await catalog.update(killed, _out_of_time)
@@ -235,14 +242,29 @@ class OneProcessNight:
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()
             job = await self.coordinator.frontend.status(job.job)
-            if should_stop(job):
+            if job.is_open and should_stop(job):
+                if not any(each.cancelling() for each in workers):
+                    await self._count_the_shifts(job, workers)
                 await catalog.update(job.job, _out_of_time)
         return job
+
+    async def _count_the_shifts(self, job: Job, workers: list[asyncio.Task[None]]) -> None:
+        """Stops the workers, and waits until the night has heard of the runs that they made."""
+        now_unix_s = self._storage.ledger.unix_s()
+        await self.coordinator.catalog.update(
+            job.job, lambda latest: latest.with_night(fuzz_until_unix_s=now_unix_s)
+        )
+        _dismiss(workers)
+        for _ in range(int(_REPORTS_WITHIN_S / POLL_S)):
+            night = (await self.coordinator.frontend.status(job.job)).night
+            if night and all(each.is_closed for each in night.leases.values()):
+                return
+            await asyncio.sleep(POLL_S)
 
     async def _wait_for_outboxes(self, scratch: Path) -> None:
         """A failing trace that a worker has not yet handed in would go with its folder."""
         for _ in range(int(_OUTBOXES_WITHIN_S / POLL_S)):
-            if all(path.suffix == ".refused" for path in scratch.glob("*/outbox/*")):
+            if all(path.suffix in (".refused", ".damaged") for path in scratch.glob("*/outbox/*")):
                 return
             await asyncio.sleep(POLL_S)
             await self._storage.require_writable()
@@ -281,6 +303,13 @@ class OneProcessNight:
                 with suppress(StoreError), self._storage.writing():
                     link.unlink(missing_ok=True)
                     link.symlink_to(Path("..", "blobs", blob))
+
+
+def _dismiss(workers: list[asyncio.Task[None]]) -> None:
+    """A second cancellation would keep a worker from handing in what it has."""
+    for worker in workers:
+        if not worker.cancelling():
+            worker.cancel()
 
 
 @contextmanager

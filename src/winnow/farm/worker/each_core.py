@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     machine = machine_named_in(load_worker_config(config_path).access.password)
     stop_s = STOP_S + EPHEMERAL_STAYS_FOR_S * is_ephemeral(machine)
-    command = [sys.executable, "-m", __name__]
+    command = [sys.executable, "-P", "-m", __name__]
     command += ["--config", str(config_path), "--name", name, "--dir", str(folder)]
     while True:
         async with child(command, stop_s=stop_s) as agent:

@@ -5,6 +5,7 @@ import os
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal
 
@@ -15,8 +16,10 @@ from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
 from winnow.builds.secret_files import is_a_private_key, is_named_as_a_secret
 from winnow.builds.working_trees import working_tree_of
+from winnow.trace.blocks import MAGIC
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
+from winnow.trace.own_folders import is_output_folder
 from winnow.trace.positions import toml_line
 from winnow.trace.saving import note_input
 from winnow.trace.scenarios.kinds import FAULT_KINDS
@@ -437,8 +440,18 @@ def _listed_files(globs: tuple[str, ...], folder: Path, table: Keys = ()) -> Ite
             raise FlawError(keys, f'no file matches "{pattern}" in {folder} (mend or remove it)')
         for match in matches:
             for path in _all_under(match) if match.is_dir() else [match]:
-                if path.is_file() and "__pycache__" not in path.relative_to(folder).parts:
+                if path.is_file() and not _is_a_by_product(path, folder):
                     yield path
+
+
+def _is_a_by_product(path: Path, folder: Path) -> bool:
+    """Python's caches and Winnow's own outputs would make a new build of each run's folder."""
+    above = path.relative_to(folder).parents[:-1]
+    if any(each.name == "__pycache__" or is_output_folder(folder / each) for each in above):
+        return True
+    with suppress(OSError), path.open("rb") as file:  # whoever reads it next says what is wrong
+        return file.read(len(MAGIC)) == MAGIC
+    return False
 
 
 def _matches(folder: Path, pattern: str) -> Iterator[Path]:

@@ -41,7 +41,7 @@ class BlobSupervisor:
         self._access = access
         self._folder = folder
         self._name = name
-        self._command = [sys.executable, "-m", "winnow.farm.storage.blobs", "--name", name]
+        self._command = [sys.executable, "-P", "-m", "winnow.farm.storage.blobs", "--name", name]
         self._command += ["--config", str(config_path), "--dir", str(folder)]
         self.stock: Stock | None = None
         self._silence = "its blob server is starting"
