@@ -257,7 +257,10 @@ def test_a_closed_stderr_changes_neither_the_status_nor_the_json(tmp_path: Path)
 
 def test_a_search_on_the_whole_topology_does_not_carry_on_one_that_cut_it(tmp_path: Path) -> None:
     target = make_target(tmp_path / "toy", "def react(switch):\n    assert 0")
-    words = "minimize", failure(tmp_path, target, 1, "ring:40"), "--work", tmp_path / "work"
+    (scenario := tmp_path / "inputs").write_text('{"do": "switch-down", "switch": 40}')
+    trace = tmp_path / "run.trace"
+    assert winnow("record", target, "-t", "leaf-spine:40", "-s", scenario, "-o", trace)[0] == 1
+    words = "minimize", trace, "--work", tmp_path / "work"
     sizes = []
     for name, options in (("cut", ()), ("whole", ("--no-topology",))):
         assert winnow(*words, "-o", tmp_path / name, *options)[0] == 0
