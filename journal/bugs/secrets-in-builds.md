@@ -6,7 +6,7 @@
 
 **Cause.** Only `.git` was left out, and only of new builds.
 
-**Fix.** A target is refused if a file with the name of a secret would be carried without `files` naming just that file, or if only a command names a private key. To leave such a file out in silence would change the build. A coordinator searches an archive before it first gives it to a token that may only read, and refuses if a git configuration in it has credentials. A token that may submit can have workers run the build, so nothing could keep it from that one.
+**Fix.** A target is refused if a file of credentials, such as a `.env` that sets a token, would be carried without `files` naming just that file, or if only a command names a private key. To leave such a file out in silence would change the build. A coordinator searches an archive before it first gives it to a token that may only read, and refuses if a git configuration in it has credentials. A token that may submit can have workers run the build, so nothing could keep it from that one.
 
 An old archive cannot be cleaned, since traces name it by its hash, nor deleted, since it may be a failure's only build.
 

@@ -295,7 +295,8 @@ def test_no_build_carries_the_git_of_its_checkout_or_of_a_nested_one(
 def test_a_secret_goes_into_a_trace_only_if_files_names_it(
     tmp_path: Path, name: str, keys: str
 ) -> None:
-    trustme.CA().private_key_pem.write_to_path(tmp_path / name)
+    trustme.CA().private_key_pem.write_to_path(tmp_path / "deploy.pem")
+    (tmp_path / ".env").write_text("PORT=6653\nAPI_TOKEN=4f2a\n")
     (tmp_path / "target.toml").write_text(f'command = ["true"]\n{keys}')
     with pytest.raises(BadInputError, match=f'"{name}" looks like a secret'):
         load_target(tmp_path)

@@ -3,14 +3,18 @@
 import re
 from pathlib import PurePosixPath
 
-_NAMES = re.compile(
-    r"\.env(\.(?!example|sample|template|dist).*)?|\.(netrc|pypirc|pgpass)|id_(rsa|dsa|ecdsa|ed25519)"
+_CREDENTIALS = re.compile(r"\.(netrc|pypirc|pgpass)|id_(rsa|dsa|ecdsa|ed25519)")
+_VARIABLES = re.compile(r"\.env(\.(?!example|sample|template|dist).*)?")
+_SECRET_VARIABLE = re.compile(
+    rb"(TOKEN|SECRET|PASSWORD|KEY)\w{0,99} *= *[\"']?[^\s\"']", re.IGNORECASE
 )
 _PRIVATE_KEY = re.compile(rb"^-----BEGIN [A-Z ]*PRIVATE KEY-----\r?\n[A-Za-z0-9+/]", re.MULTILINE)
 
 
-def is_named_as_a_secret(path: str) -> bool:
-    return bool(_NAMES.fullmatch(PurePosixPath(path).name))
+def holds_credentials(path: str, content: bytes) -> bool:
+    name = PurePosixPath(path).name
+    is_of_variables = _VARIABLES.fullmatch(name) and _SECRET_VARIABLE.search(content)
+    return bool(is_of_variables or _CREDENTIALS.fullmatch(name))
 
 
 def is_a_private_key(content: bytes) -> bool:

@@ -14,7 +14,7 @@ from msgspec import UNSET, Struct, UnsetType, field, structs
 from winnow.builds.archive import GIT, is_gits
 from winnow.builds.bundles import editable_installs_of, links_into, pack_bundle
 from winnow.builds.records import MAX_BUNDLE_BYTES, write_files
-from winnow.builds.secret_files import is_a_private_key, is_named_as_a_secret
+from winnow.builds.secret_files import holds_credentials, is_a_private_key
 from winnow.builds.working_trees import working_tree_of
 from winnow.trace.blocks import MAGIC
 from winnow.trace.errors import BadInputError
@@ -291,7 +291,7 @@ def _check_secrets(target: Target, globs: tuple[str, ...], unlisted: set[str]) -
     chosen = {PurePosixPath(each).as_posix() for each in globs}.union(*map(files_named_in, of_tls))
     for file in target.files:
         is_stray_key = file.path in unlisted and is_a_private_key(file.content)
-        if (is_stray_key or is_named_as_a_secret(file.path)) and file.path not in chosen:
+        if (is_stray_key or holds_credentials(file.path, file.content)) and file.path not in chosen:
             raise FlawError(
                 ("files",),
                 f'"{file.path}" looks like a secret, and whoever gets a trace could read it (leave '
