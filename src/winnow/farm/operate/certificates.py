@@ -4,12 +4,12 @@ import contextlib
 import datetime
 import re
 import ssl
-import tempfile
 from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
 from winnow.farm.config import Identity
+from winnow.farm.runtime.handshakes import context_with, shake_hands
 from winnow.trace.errors import BadInputError
 
 LASTS = datetime.timedelta(days=10 * 365)
@@ -61,7 +61,7 @@ def read_identity(path: Path) -> Identity:
     )
     identity = Identity(chain, key)
     try:
-        _context(ssl.Purpose.CLIENT_AUTH, identity, None)
+        context_with(ssl.Purpose.CLIENT_AUTH, identity, None)
     except ssl.SSLError as error:
         raise BadInputError(
             f"{path} is not a certificate with its own key, unencrypted "
@@ -92,7 +92,7 @@ def is_issued_by_winnow(identity: Identity) -> bool:
 def is_signed_by(identity: Identity, authority: str | None) -> bool:
     with contextlib.suppress(ssl.SSLError):
         if authority is not None:
-            _shake_hands(identity, authority, None)
+            shake_hands(identity, authority, None)
             return True
     return False
 
@@ -105,36 +105,9 @@ def require_fit_for_stores(identity: Identity, authority: str, hosts: Collection
     """
     for host in sorted(hosts):
         try:
-            _shake_hands(identity, authority, host, both_ways=True)
+            shake_hands(identity, authority, host, both_ways=True)
         except ssl.SSLError as error:
             raise BadInputError(
                 f"the stores' certificate will not do for {host}: {error} (it must name every "
                 "store, and be good for servers and clients; give one with --store-certificate)"
             ) from error
-
-
-def _shake_hands(
-    identity: Identity, authority: str, host: str | None, both_ways: bool = False
-) -> None:
-    """Makes a TLS handshake in memory, with this certificate. Raises SSLError if that fails."""
-    server = _context(ssl.Purpose.CLIENT_AUTH, identity, authority)
-    server.verify_mode = ssl.CERT_REQUIRED if both_ways else ssl.CERT_NONE
-    client = _context(ssl.Purpose.SERVER_AUTH, identity, authority)
-    client.check_hostname = host is not None
-    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ends = (
-        client.wrap_bio(back, there, server_hostname=host),
-        server.wrap_bio(there, back, server_side=True),
-    )
-    for end in ends * 3:  # no version of TLS takes more round trips
-        with contextlib.suppress(ssl.SSLWantReadError):
-            end.do_handshake()
-
-
-def _context(purpose: ssl.Purpose, identity: Identity, authority: str | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(purpose, cadata=authority)
-    with tempfile.NamedTemporaryFile("w") as pem:
-        pem.write(f"{identity.key}\n{identity.certificate}")
-        pem.flush()
-        context.load_cert_chain(pem.name, password="")
-    return context

@@ -14,6 +14,7 @@ from pathlib import Path
 import httpx
 import msgspec
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 
 from bench.storage.rig import Rig, patiently, until
@@ -21,14 +22,16 @@ from tests.farm.storage.ledger.saving import ENTRIES, entries_of, save_things
 from tests.farm.storage.ledger.test_replaced import OldMachine, give_a_new_host
 from winnow.farm.operate.backup import back_up
 from winnow.farm.operate.certificates import Authority
-from winnow.farm.operate.configure import LOOPBACK
+from winnow.farm.operate.configure import LOOPBACK, new_farm
 from winnow.farm.operate.local import Node
 from winnow.farm.storage.access.calls import Caller, Report
 from winnow.farm.storage.access.client import connect
-from winnow.farm.storage.access.members import Members
+from winnow.farm.storage.access.members import Members, save_members
 from winnow.farm.storage.blobs.client import connect_blobs
 from winnow.farm.storage.blobs.placement import homes_of
+from winnow.farm.storage.ledger.arrival import members_to_start_with
 from winnow.farm.storage.ledger.epochs import decree
+from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
 
 pytestmark = pytest.mark.anyio
@@ -107,6 +110,50 @@ async def test_only_a_machine_that_a_change_brings_in_enters_it_in_the_record(si
     six.reconfigure(stores=before.stores)
     reports = await six.wait_for(lambda report: report.is_serving, *names[1:], timeout_s=60)
     assert {report.members for report in reports.values()} == {Members.of(before)}
+
+
+async def test_a_new_store_enters_no_change_but_its_own(six: Rig) -> None:
+    await six.whole(*six.stores)
+    before = six.farm.config().coordinator.access
+    with six.farm.changing_the_config() as config:
+        config.add_stores([LOOPBACK])
+    for name in ("store1", "store2"):
+        give_a_new_host(six, name)
+    await six.kill("store2")
+    six.wipe("store2")
+    six.start("store2", "store7")
+    _, *started = six.farm.config().store.access.stores
+    identities = [store.identity for store in (before.stores[0], *started)]
+    async with contextlib.aclosing(Caller(before)) as caller, asyncio.timeout(120):
+        while not all(map(caller.members.includes, identities[1:])):
+            await caller.reports(caller.members.stores)
+            await asyncio.sleep(0.1)
+    assert [store.identity for store in caller.members.stores] == identities
+
+
+async def test_an_empty_store_finds_the_voters_though_all_have_left_the_hosts_in_its_file(
+    six: Rig,
+) -> None:
+    await six.whole(*six.stores)
+    await six.kill("store2")
+    old = OldMachine(six, "store2")
+    config = six.farm.config().store
+    config.access.stores = tuple(
+        it if it.name == "store2" else structs.replace(it, host="127.0.0.9", incarnation=0, key="")
+        for it in config.access.stores
+    )
+    Path(old.config).write_bytes(msgspec.json.encode(config))
+    with old.running():
+        await six.whole(*six.stores)
+
+
+def test_a_disk_does_not_move_to_a_host_that_its_certificate_lacks(tmp_path: Path) -> None:
+    config = new_farm([f"127.0.0.{number}" for number in range(1, 7)], tls=True).store
+    save_members(tmp_path, config.access.farm_id, Members.of(config.access))
+    first, *others = config.access.stores
+    config.access.stores = (structs.replace(first, host="127.0.0.9"), *others)
+    with pytest.raises(BadInputError, match="--renew-certificates"):
+        asyncio.run(members_to_start_with(config, first.name, tmp_path))
 
 
 async def test_an_empty_store_that_reaches_no_voter_enters_no_change_from_its_file(

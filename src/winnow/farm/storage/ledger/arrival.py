@@ -1,9 +1,10 @@
 """Decides what a store that starts may enter in the farm's record of members, from its file.
 
-Only a machine that a change brings in enters that change. Any other store may be restarted at any
-time, by a crash for example. From its file it takes only what the operator has said of the present
-members: their zones, and which are erased. It enters the successor of an erased voter too, so that
-it never counts the old machine, even if that runs and its own disk is from before the change.
+Only a machine that a change brings in enters that change, and it enters no other. Any other store
+may be restarted at any time, by a crash for example. From its file it takes only what the operator
+has said of the present members: their zones, and which are erased. It enters the successor of an
+erased voter too, so that it never counts the old machine, even if that runs and its own disk is
+from before the change.
 
 A store with an empty disk cannot tell by itself which of the two it is, so it asks the voters.
 
@@ -14,12 +15,14 @@ admit that like any new machine (see quorum.py), and the original of a copied di
 import asyncio
 import contextlib
 import secrets
+import ssl
 from collections.abc import Callable
 from pathlib import Path
 
 from msgspec import structs
 
 from winnow.farm.config import Access, StoreAddress, StoreConfig, host_and_port
+from winnow.farm.runtime.handshakes import shake_hands
 from winnow.farm.storage.access.calls import PROTOCOL, REPORT_S, SILENCE_S, Caller, Report
 from winnow.farm.storage.access.interface import StoreError
 from winnow.farm.storage.access.members import (
@@ -35,23 +38,28 @@ from winnow.trace.errors import BadInputError
 
 ASK_AGAIN_S = 0.1
 
+Answering = Callable[[list[Members]], contextlib.AbstractAsyncContextManager[object]]
+
 
 async def members_to_start_with(
     config: StoreConfig,
     name: str,
     folder: Path,
-    answering: Callable[[], contextlib.AbstractAsyncContextManager[None]] = contextlib.nullcontext,
+    answering: Answering = contextlib.nullcontext,
 ) -> Members:
-    """Within `answering`, the store tells whoever asks that it has no record."""
+    """Within `answering`, the store tells whoever asks that it has no record. That adds the lists
+    of the stores which call it to the given list.
+    """
     listed, saved = Members.of(config.access), saved_members(folder, config.access.farm_id)
     own, farm = listed.named(name), saved
     has_moved = saved.has_issued(own) and saved.named(name).machine != own.machine
     if not saved.has_issued(own) or has_moved:
-        async with answering():
-            farm = await _ask_the_voters(config.access, own, saved)
+        async with answering(told := list[Members]()):
+            farm = await _ask_the_voters(config.access, own, saved, told)
     elif saved.merged_with(listed) != saved:
-        farm = await _ask_the_voters(config.access, own, saved)
+        farm = await _ask_the_voters(config.access, own, saved, [])
     if has_moved:
+        _require_a_certificate_for(own, config)
         farm = await _with_the_move(config.access, farm, saved.named(name), own)
     proposed = listed.deferring_to(farm)
     if (rightful := proposed.named(name)) != own:
@@ -65,17 +73,29 @@ async def members_to_start_with(
     if is_new and own.is_a_replacement and config.listen:
         await _require_to_be_reached_at(own, config.listen)
     new_voters = {it.name for it in changed.voters} - {it.name for it in farm.voters}
-    if not (is_new or name in new_voters):
+    if farm.stores:  # otherwise the farm is new, and its file is all that there is
         places = {it.name for it in farm.voters}
         heirs = (it for it in proposed.stores if it.name in places and it.identity in listed.sole)
         present = (*filter(farm.has_issued, listed.stores), *heirs)
-        changed = farm.merged_with(Members(present, sole=listed.sole, removed=listed.removed))
+        own_change = _brought_in_with(own, proposed, farm) if is_new else ()
+        voter_count = listed.voter_count if name in new_voters else farm.voter_count
+        entered = Members((*present, *own_change), voter_count, listed.sole, listed.removed)
+        changed = farm.merged_with(entered)
     changed = _with_the_gaps_filled(changed, listed, own)
     if changed.has_moved_from(own):
         raise BadInputError(why_it_is_left_behind(changed.named(name)))
     if changed.has_issued(own) and not saved.has_issued(own):
         _require_to_be_the_same_host(own, changed.named(name))
     return changed
+
+
+def _brought_in_with(own: StoreAddress, listed: Members, farm: Members) -> list[StoreAddress]:
+    """Every record must have the stores in one order. So one that is added brings in any that were
+    added before it, which shuts out nobody.
+    """
+    names = {store.name for store in farm.stores}
+    earlier = () if own.name in names else listed.stores[: listed.stores.index(own)]
+    return [*(store for store in earlier if store.name not in names), own]
 
 
 def own_address(listed: StoreAddress, members: Members) -> StoreAddress:
@@ -100,12 +120,16 @@ async def _with_the_move(
     return farm
 
 
-async def _ask_the_voters(access: Access, own: StoreAddress, farm: Members) -> Members:
+async def _ask_the_voters(
+    access: Access, own: StoreAddress, farm: Members, told: list[Members]
+) -> Members:
     """Adds their records to `farm`, until one knows of this machine or a quorum has answered.
 
-    In a new farm they all answer that they have none.
+    In a new farm they all answer that they have none. All may have left the hosts in this store's
+    file, so it also asks their successors, of which its callers have `told` it. It follows no
+    caller to a machine that the file has replaced, whose record is out of date.
     """
-    answered: set[str] = set()
+    answered, latest = set[str](), Members.of(access)
 
     async def ask(voter: StoreAddress) -> None:
         nonlocal farm
@@ -117,8 +141,10 @@ async def _ask_the_voters(access: Access, own: StoreAddress, farm: Members) -> M
 
     async with contextlib.aclosing(Caller(access)) as caller:
         while True:
+            while told:
+                latest = latest.merged_with(told.pop())
             known = farm.at_the_addresses_in(Members.of(access)).voters
-            await asyncio.gather(*map(ask, {*access.voters, *known}))
+            await asyncio.gather(*map(ask, {*access.voters, *known, *latest.voters}))
             issued = (store.incarnation for store in farm.stores if store.name == own.name)
             if max(issued, default=-1) >= own.incarnation or len(answered) >= access.quorum:
                 return farm
@@ -138,6 +164,19 @@ def _with_the_gaps_filled(record: Members, listed: Members, own: StoreAddress) -
         if store == own and not known.host_checksum:
             record = record.merged_with(Members((bound_to_its_host(own),)))
     return record
+
+
+def _require_a_certificate_for(own: StoreAddress, config: StoreConfig) -> None:
+    """Otherwise the move would be entered, and no node could reach the store."""
+    try:
+        if config.identity is not None and config.access.authority is not None:
+            shake_hands(config.identity, config.access.authority, own.host)
+    except ssl.SSLError as error:
+        raise BadInputError(
+            f"{own.name} cannot move to {own.host} with this certificate: {error} (run `winnow"
+            " configure --renew-certificates` on the changed files, or give your own with"
+            " --store-certificate, and copy store.json here again)"
+        ) from error
 
 
 def _require_to_be_the_same_host(own: StoreAddress, recorded: StoreAddress) -> None:

@@ -79,7 +79,10 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         return store_server.serving(application, host, port, tls, shutdown_timeout=0.1)
 
     members = await members_to_start_with(
-        config, name, folder, lambda: serving(_application_with_no_record(config, address, folder))
+        config,
+        name,
+        folder,
+        lambda told: serving(_application_with_no_record(config, address, folder, told)),
     )
     address = own_address(address, members)
     async with contextlib.AsyncExitStack() as stack:
@@ -124,7 +127,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
 
 
 def _application_with_no_record(
-    config: StoreConfig, address: StoreAddress, folder: Path
+    config: StoreConfig, address: StoreAddress, folder: Path, told: list[Members]
 ) -> web.Application:
     reason = f"it waits for {config.access.quorum} voters to answer, to hear the farm's members"
     report = Report(
@@ -142,6 +145,8 @@ def _application_with_no_record(
         _require_the_secret(request, config.access, address)
         if request.path != "/report":
             raise web.HTTPServiceUnavailable(text=f"{address.name} will not do: {reason}")
+        if request.headers.get(PROTOCOL_HEADER) == str(PROTOCOL):
+            told.append(await _body(request, Members))
         return _answer(report)
 
     async def hang_up(_: web.Request, response: web.StreamResponse) -> None:
