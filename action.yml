@@ -33,7 +33,9 @@ inputs:
       or "true" if nothing is built. Without it, no bug is put down to the base.
     default: ""
   base:
-    description: The commit that the change builds on. A bug that it has too does not fail the job.
+    description: >-
+      The commit that the change builds on. A bug that it has too does not fail the job. By default
+      it is the commit of the base branch into which the change was merged.
     default: ${{ github.event.pull_request.base.sha }}
   artifact:
     description: The name under which the traces, their pages and the JUnit file are kept.
@@ -49,15 +51,16 @@ runs:
       shell: bash
       run: bash "$GITHUB_ACTION_PATH/deploy/github/check-pull-request"
       env:
-        TARGET: ${{ inputs.target }}
-        TOPOLOGY: ${{ inputs.topology }}
-        MINUTES: ${{ inputs.minutes }}
-        FIXED_BUGS: ${{ inputs.fixed-bugs }}
+        WINNOW_ACTION_TARGET: ${{ inputs.target }}
+        WINNOW_ACTION_TOPOLOGY: ${{ inputs.topology }}
+        WINNOW_ACTION_MINUTES: ${{ inputs.minutes }}
+        WINNOW_ACTION_FIXED_BUGS: ${{ inputs.fixed-bugs }}
         WINNOW_URL: ${{ inputs.farm-url }}
         WINNOW_TOKEN: ${{ inputs.farm-token }}
-        FARM_CA_FILE: ${{ inputs.farm-ca-file }}
-        BUILD_COMMAND: ${{ inputs.build-command }}
-        BASE: ${{ inputs.base }}
+        WINNOW_ACTION_FARM_CA_FILE: ${{ inputs.farm-ca-file }}
+        WINNOW_ACTION_BUILD_COMMAND: ${{ inputs.build-command }}
+        WINNOW_ACTION_BASE: ${{ inputs.base }}
+        WINNOW_ACTION_EVENT_BASE: ${{ github.event.pull_request.base.sha }}
     - name: Keep what was found
       if: always()
       uses: actions/upload-artifact@v4

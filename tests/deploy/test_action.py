@@ -25,9 +25,12 @@ from tests.night.toys import record_cuts, toy_target
 
 ROOT = Path(__file__).parents[2]
 ACTION = yaml.safe_load((ROOT / "action.yml").read_text())
+_EVENT_BASE = "${{ github.event.pull_request.base.sha }}"
 
 
-def run_action(folder: Path, action: Path = ROOT, /, **given: str) -> tuple[int, str]:
+def run_action(
+    folder: Path, action: Path = ROOT, event_base: str = "", /, **given: str
+) -> tuple[int, str]:
     """Gives the exit status and the job's summary."""
     inputs = {name: each.get("default") for name, each in ACTION["inputs"].items()}
     inputs |= {"target": "controller/target.toml", "topology": "ring:4", "build-command": BUILD}
@@ -37,6 +40,9 @@ def run_action(folder: Path, action: Path = ROOT, /, **given: str) -> tuple[int,
         name: re.sub(r"\$\{\{ inputs\.(\S+) }}", lambda match: inputs[match[1]], value)
         for name, value in step["env"].items()
     }
+    if event_base:  # HEAD is then GitHub's merge for a pull request
+        env = {name: text.replace(_EVENT_BASE, event_base) for name, text in env.items()}
+        env |= {"GITHUB_EVENT_NAME": "pull_request", "GITHUB_SHA": git("rev-parse", "HEAD")}
     env |= {"GITHUB_ACTION_PATH": str(action), "RUNNER_TEMP": str(folder)}
     env |= {"GITHUB_STEP_SUMMARY": str(folder / "summary")}
     subprocess.run(BUILD, shell=True, check=True)
@@ -232,6 +238,42 @@ def test_a_change_that_has_merged_its_base_is_judged_by_what_the_base_has_now(
     status, summary = run_action(tmp_path, action_that_finds(tmp_path), base=base)
     is_old = mode_of_base == BAD
     assert (status, "the base has too" in summary) == (0 if is_old else 1, is_old), summary
+
+
+@pytest.mark.parametrize("base_has_it", [False, True])
+def test_a_change_is_judged_against_the_commit_that_it_was_merged_into(
+    trace: Path,  # noqa: F811
+    tmp_path: Path,
+    base_has_it: bool,
+) -> None:
+    """The event names an earlier commit of the base branch, of which the opposite holds."""
+    named = commit("named", "sound" if base_has_it else BAD)
+    commit("moved-on", BAD if base_has_it else "sound")
+    git("switch", "--create", "change", named)
+    commit("the-change")
+    git("switch", "--detach", "main")
+    git("merge", "--no-commit", "--no-ff", "change")
+    commit("the-merge", BAD)
+    found = {"bugs": [{"bug": "one", "trace": str(trace)}], "failures": [str(trace)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    status, summary = run_action(tmp_path, action_that_finds(tmp_path), named)
+    assert (status, "the base has too" in summary) == (int(not base_has_it), base_has_it), summary
+
+
+def test_the_builds_of_earlier_commits_get_the_workflows_own_variables(
+    trace: Path,  # noqa: F811
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    base = commit("culprit", BAD)
+    commit("the-change")
+    found = {"bugs": [{"bug": "one", "trace": str(trace)}], "failures": [str(trace)]}
+    (tmp_path / "found.json").write_text(json.dumps(found))
+    monkeypatch.setenv("TARGET", "ours")
+    command = f'test "$TARGET,${{BASE-}}${{TOPOLOGY-}}${{MINUTES-}}" = ours, && {BUILD}'
+    action = action_that_finds(tmp_path)
+    status, summary = run_action(tmp_path, action, base=base, build_command=command)
+    assert (status, "the base has too" in summary) == (0, True), summary
 
 
 def test_the_guide_names_only_the_actions_own_inputs() -> None:

@@ -39,6 +39,7 @@ def after(attempts: list[Attempt]) -> Leftovers:
             job="replays", state="done", is_open=False, reason=""
         ),
         attempts=lambda _: [*islice(answers, 2)],
+        history=lambda _: SimpleNamespace(attempts=[]),
         fetch=lambda _: encode_trace(Trace(header, [], summary)),
     )
     site = FarmReplays(client, stored=[StoredBuild("toy", build_of(TARGET), "b" * 64)])

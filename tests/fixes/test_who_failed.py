@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from winnow.fixes.clearing import check_build
 from winnow.fixes.replaying import FailingTrace, LocalReplays
 from winnow.minimize.local.work_folder import WorkFolder
 from winnow.trace import standalone
+from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
 from winnow.trace.targets.target_file import load_target
 
@@ -75,6 +77,20 @@ def test_an_original_in_which_a_replica_failed_before_its_own_upgrade_is_tried_o
     last = build(tmp_path / "v3", late, "sys.began = time.monotonic()", replicas=3)
     report = check_build([short, original], load_target(last), LocalReplays(1), Assurance(0.5))
     assert report.verdict == verdict, report.reason
+
+
+def test_a_trace_that_cannot_be_replayed_counts_though_an_upgrade_is_undone(tmp_path: Path) -> None:
+    old = build(tmp_path / "v1", "if replica == 0: crash()", replicas=3)
+    new = build(tmp_path / "v2", "pass", replicas=3)
+
+    def traces() -> Iterator[FailingTrace]:
+        yield FailingTrace("result", upgrading(old, new, DOWN).read_bytes())
+        lines = UPGRADE | {"replica": 1}, {"do": "settle", "wait": 1}, DOWN
+        yield FailingTrace("original", upgrading(old, new, *lines).read_bytes())
+        raise BadInputError("a further result is gone")
+
+    report = check_build(traces(), load_target(new), LocalReplays(1), Assurance(0.5))
+    assert (report.verdict, report.reason) == ("inconclusive", "a further result is gone")
 
 
 def test_the_shortest_fuzzing_run_upgrades_a_replica(tmp_path: Path) -> None:

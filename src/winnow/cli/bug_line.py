@@ -14,6 +14,8 @@ def describe_bug(bug: Bug) -> str:
         what += f" ({bug.shapes} triggers)"
     if bug.state == "fixed" and not bug.is_closed:
         what += f" (still open: it passes on {bug.fixed_build}, but not yet on the current build)"
+    if bug.maybe_back_build:
+        what += f" (it may be back: {bug.maybe_back_build} has it, but may be older than the fix)"
     if bug.doubt:
         what += " (in doubt: its result may show another bug than its failure did)"
     if bug.second_searches:

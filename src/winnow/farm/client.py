@@ -217,6 +217,12 @@ class Client:
         """The controller builds that have been fuzzed on the farm, the oldest first."""
         return self._get("builds", shapes.BuildListing).builds
 
+    def builds_with_nights(self) -> list[StoredBuild]:
+        """Those of `builds` that have been their project's current build."""
+        listing = self._get("builds", shapes.BuildListing)
+        digests = {*listing.with_nights}
+        return [each for each in listing.builds if each.build.digest in digests]
+
     def fetch(self, identifier: str) -> bytes:
         """Downloads a trace file by the id of a trace, a job or a bug.
 
@@ -284,7 +290,11 @@ class Client:
         self, bug: str, check: records.FixCheck, key: str | None = None, jobs: Sequence[str] = ()
     ) -> Bug:
         """`jobs` are those whose failures the check has reproduced, as far as that is known."""
-        named = ",".join(jobs[: records.MAX_JOBS_OF_A_CHECK])
+        named, most = ",".join(jobs[: records.MAX_JOBS_OF_A_CHECK]), records.MAX_CLEARED_JOBS
+        if isinstance(check, records.CheckRequest) and len(check.cleared) > most:
+            rest = msgspec.structs.replace(check, cleared=check.cleared[most:], is_aside=True)
+            self.note_check(bug, rest, key)
+            check = msgspec.structs.replace(check, cleared=check.cleared[:most])
         return self._post(f"bugs/{_segment(bug)}/checks", check, Bug, key, jobs=named)
 
     def edit(self, bug: str, edit: records.BugEdit, key: str | None = None) -> Bug:

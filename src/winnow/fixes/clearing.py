@@ -42,6 +42,7 @@ from winnow.fixes.upgrading import unless_of_the_old_build, with_needless_upgrad
 from winnow.minimize.certificate import read_certificate
 from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN
+from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.seeds import steering_seed_in
 from winnow.trace.targets.target import Target
@@ -57,6 +58,26 @@ class Pace(NamedTuple):
     is_hurried: bool = False  # see checking.py
     # Before each round, it is told how many replays are still to come if the build passes.
     announce: Callable[[int], None] = lambda _left: None
+
+
+class _Rereadable:
+    """Reads a bug's traces once, as they are needed. Each reader gets the error that ends them."""
+
+    def __init__(self, traces: Iterable[FailingTrace]) -> None:
+        self._error: BadInputError | None = None
+        self._start = self._read(traces)
+
+    def _read(self, traces: Iterable[FailingTrace]) -> Iterator[FailingTrace]:
+        try:
+            yield from traces
+        except BadInputError as error:
+            self._error = error
+
+    def __iter__(self) -> Iterator[FailingTrace]:
+        self._start, copy = tee(self._start)
+        yield from copy
+        if self._error:
+            raise self._error
 
 
 def check_bugs(
@@ -76,14 +97,14 @@ def check_bugs(
     build's own judge instead.
     """
     deadline_s = time.monotonic() + budget_s
-    copies = {bug: tee(traces, 3) for bug, traces in bugs.items()}
+    copies = {bug: _Rereadable(traces) for bug, traces in bugs.items()}
     compare = partial(_compare, site=site, assurance=assurance, deadline_s=deadline_s, pace=pace)
-    checks = compare({bug: copies[bug][0] for bug in bugs}, build)
+    checks = compare(copies, build)
     reports = {bug: check.report() for bug, check in checks.items()}
     for bug in (bug for bug in bugs if reports[bug].verdict == "still-there"):
-        result, times = next(copies[bug][2]), assurance.hits_needed
+        result, times = next(rest := iter(copies[bug])), assurance.hits_needed
         if result.cover.header.target.upgrade_from and not checks[bug].has_result_failed:
-            others = TracesOfBug(copies[bug][2])
+            others = TracesOfBug(rest)
             undone = [with_needless_upgrades_undone(each, site, times) for each in others.found]
             if undone != others.found:
                 others.found = undone
@@ -96,9 +117,9 @@ def check_bugs(
     unfit = {}
     for bug in (bug for bug in bugs if reports[bug].verdict == "inconclusive"):
         if checks[bug].may_need_another_judge and time.monotonic() < deadline_s:
-            result = next(traces := copies[bug][1])
+            result = next(iter(copies[bug]))
             if under_each_judge(result.cover.header.target, build)[1:]:
-                unfit[bug] = chain([result], traces)
+                unfit[bug] = copies[bug]
     for bug, check in compare(unfit, judged_by(build, build)).items():
         report = check.report()
         reason = f"under the new build's own judge, {report.reason}"

@@ -10,9 +10,7 @@ import pytest
 from tests.cli.test_commands import as_json
 from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
 from winnow.farm.client import Client
-from winnow.farm.intake.shapes import DueChecks, ReplayedBug
-from winnow.farm.model.jobs import NIGHTS, Checks, Job, Night
-from winnow.farm.nights.due_checks import due_replays
+from winnow.farm.intake.shapes import DueChecks, DueReplay, ReplayedBug
 from winnow.farm.rechecks import known_bugs
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import sort_leftovers
@@ -110,26 +108,13 @@ def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_f
     assert client.status(other.job).original_inputs == 2
 
 
-def _replayed(client: Client, build: Target, deadline_s: float) -> list[ReplayedBug]:
+def _replayed(client: Client, build: Target, left_s: float) -> list[ReplayedBug]:
     """Makes the checks that a night would choose, in this process, where they can be altered."""
-    stored, now_unix_s = client.store_build(build, "night"), time.time()
-    bugs = client.bugs().bugs
-    checks = Checks(stored.blob, math.inf, was_fixed={it.bug: it.state == "fixed" for it in bugs})
-    night = Job(
-        job=uuid.uuid4().hex,
-        kind="night",
-        target=stored.target,
-        build=stored.build,
-        group=NIGHTS,
-        night=Night(
-            plans={}, seed=0, events=0, book="", checks=checks, fuzz_until_unix_s=0, until_unix_s=0
-        ),
-        submitted_by="the test",
-        submitted_unix_s=now_unix_s,
-    )
-    due = DueChecks(stored, due_replays(night, bugs, [night]), [], 0, now_unix_s, is_repeated=False)
-    known = known_bugs.KnownBugs(client, build, night.job, due)
-    return [*filter(None, (known.replay(each, deadline_s).replayed for each in due.replays))]
+    stored, bugs = client.store_build(build, "night"), client.bugs().bugs
+    replays = [DueReplay(bug, "needs", may_fix=bug.is_of(stored.target)) for bug in bugs]
+    due = DueChecks(stored, replays, [], left_s, time.time())
+    known = known_bugs.KnownBugs(client, build, uuid.uuid4().hex, due)
+    return [*filter(None, (known.replay(each).replayed for each in replays))]
 
 
 @pytest.mark.usefixtures("farm")

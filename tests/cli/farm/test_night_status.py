@@ -85,7 +85,7 @@ def test_a_night_whose_replays_reproduce_an_open_bug_does_not_pass(tmp_path: Pat
     assert [(it["bug"]["bug"], it["finding"]) for it in said["known"]] == [(bug, "still-there")]
     # The same command does not replay it again, and must give the same answer.
     assert [each["bug"] for each in _night(tuesday, *NO_FUZZING, status=1)["bugs"]] == [bug]
-    _night(tuesday, *NO_FUZZING, "--fail-on", "new")
+    _night(tuesday, *NO_FUZZING, "--fail-on", "new", "--baseline", said["job"])
 
 
 def test_a_detached_night_replays_known_bugs_though_every_coordinator_is_killed_meanwhile(
@@ -198,7 +198,9 @@ def test_a_second_night_on_a_build_fails_for_a_bug_that_was_fixed_in_between(
         # This is what a night on the mended build records, without its hundreds of replays.
         mended = client.store_build(load_target(toy_target(tmp_path / name)), "night").build
         assert client.note_check(bug, FixCheck("fixed", name, "", mended.digest)).state == "fixed"
-        assert _night(second, *NO_FUZZING, status=1)["known"][0]["finding"] == "back"
+        _night(second, *NO_FUZZING, status=1)  # this only reads the first night again
+        assert client.bug(bug).bug.is_closed
+        assert _night(second, *NO_FUZZING, "--key", name, status=1)["known"][0]["finding"] == "back"
         assert client.bug(bug).bug.state == "came-back"
 
 
@@ -223,7 +225,7 @@ def test_a_bug_that_had_no_result_when_its_night_ended_is_new_in_the_next(
             await save(storage.ledger, job)
 
     asyncio.run(put(waiting))
-    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday")
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday", status=1)
     done = replace(found, state="done", version=2, shape="link A down", ended_unix_s=time.time())
     asyncio.run(put(replace(done, inputs=1)))
     said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "tuesday", status=1)
@@ -245,9 +247,12 @@ def test_a_bug_that_a_fix_has_split_off_is_new_until_the_baseline_has_it(
             await save(storage.ledger, *jobs)
 
     asyncio.run(put())
-    _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "sunday")
+    sunday = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "sunday", status=1)["job"]
+    _night(target, *NO_FUZZING, "--fail-on", "new", "--baseline", sunday)
     made = client.split(client.bug("cut").bug.bug, ["reboot"], is_news=True).bug
-    said = _night(target, *NO_FUZZING, "--fail-on", "new", "--key", "monday", status=1)
+    said = _night(
+        target, *NO_FUZZING, "--fail-on", "new", "--baseline", sunday, "--key", "monday", status=1
+    )
     assert [each["bug"] for each in said["bugs"] if each["state"] == "new"] == [made]
     _night(target, *NO_FUZZING, "--fail-on", "new", "--baseline", said["job"])
 

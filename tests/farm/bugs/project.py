@@ -2,12 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, Literal
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.standin import TOPOLOGY, standin_trace
 from tests.farm.bugs.failures import failure, save
@@ -47,19 +48,21 @@ def is_clean(verdict: JobVerdict) -> bool:
 
 
 class Project:
-    def __init__(self, contents: Contents, url: str) -> None:
-        self.client = Client([url], "a")
-        self.url = url
+    def __init__(self, contents: Contents, client: Client) -> None:
+        self.client = client
+        self.url = client.urls[0]
         self.cause_of: dict[str, str] = {}  # by job, trace and result
         self.deleted: set[str] = set()  # the traces that are past the retention
         self.passed: set[str] = set()  # the traces and results that have had a clean replay
-        self._contents = contents
+        self.contents = contents
         self._found_in: dict[str, Target] = {}  # by trace and result
 
     def save(self, *jobs: Job) -> None:
-        asyncio.run(save(MemoryStorage(self._contents).ledger, *jobs))
+        asyncio.run(save(MemoryStorage(self.contents).ledger, *jobs))
 
-    def fail(self, target: Target, cause: str, is_duplicate: bool = False, trace: str = "") -> str:
+    def fail(
+        self, target: Target, cause: str, is_duplicate: bool = False, trace: str = "", **more: Any
+    ) -> str:
         """Adds a failure. Causes with one initial have one pattern, and are listed as one bug."""
         name = f"job{len(self.cause_of):04}"
         trace, result = trace or blob_id(name.encode()), blob_id(f"result of {name}".encode())
@@ -69,7 +72,7 @@ class Project:
         fields |= {"first_guess": diagnosis("takeover"), "ended_unix_s": time.time()}
         done = {"pattern": cause[0], "result": result, "diagnosis": diagnosis("takeover")}
         fields |= {"state": "duplicate"} if is_duplicate else done
-        self.save(failure(name, None if is_duplicate else cause, time.time(), **fields))
+        self.save(failure(name, None if is_duplicate else cause, time.time(), **fields | more))
         return name
 
     def bug(self, job: str) -> Bug:
@@ -97,14 +100,21 @@ class Project:
         assert night is not None
         return night.terms
 
-    def check_fix(self, job: str, target: Target, checkout: Path | None = None) -> FixReport:
+    def check_fix(
+        self,
+        job: str,
+        target: Target,
+        checkout: Path | None = None,
+        meanwhile: Callable[[], object] = lambda: None,
+    ) -> FixReport:
         """As `winnow fixed` does."""
         bug = self.bug(job).as_noted()
         traces = traces_of_bug(
             self.client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES, to_check=target
         )
         report = self.check_build(traces, target)
-        return fixes._tell_the_farm(bug.bug, report, target, checkout=checkout)
+        meanwhile()
+        return fixes._tell_the_farm(bug, report, target, checkout=checkout)
 
     def start(self, target: Target, terms: NightTerms, key: str | None = None) -> str:
         request = NightRequest(target, {"ring": TOPOLOGY}, 600, seed=1, terms=terms)
@@ -119,8 +129,15 @@ class Project:
     def night(self, target: Target, fail_on: Literal["any", "new"] = "any") -> JobVerdict:
         return self.end(self.check(self.begin(target, fail_on)))
 
+    def run_its_course(self, night: str) -> JobVerdict:
+        """These nights make no runs, and so are cancelled. This one is to count as if it had."""
+        verdict = self.end(night)
+        job = self.client.status(night).with_night(runs=1)
+        self.save(replace(job, state="done", version=job.version + 1))
+        return verdict
+
     def restarted(self) -> Triage:
-        ledger = MemoryStorage(self._contents).ledger
+        ledger = MemoryStorage(self.contents).ledger
         triage = Triage(ledger, Catalog(ledger))
         asyncio.run(triage.refresh())
         return triage
@@ -166,16 +183,19 @@ class Project:
         self.fail(self._found_in[trace], self.cause_of[trace], trace=trace)
 
 
+def answer_by_the_truth(made: Project, monkeypatch: pytest.MonkeyPatch) -> Project:
+    monkeypatch.setattr(made.client, "fetch", made.fetch)
+    monkeypatch.setattr(made.client, "submit", made.minimize)
+    monkeypatch.setattr(FarmReplays, "still_failing", made.still_failing)
+    monkeypatch.setattr(FarmReplays, "run", made.run)
+    monkeypatch.setattr(known_bugs, "BUGS_AT_ONCE", 1)  # the storage in memory has no locks
+    monkeypatch.setattr(known_bugs, "check_build", made.check_build)
+    monkeypatch.setattr(fixes, "connect", lambda: made.client)
+    monkeypatch.setattr(made.client, "farm", lambda: SimpleNamespace(workers=1))
+    return made
+
+
 @pytest.fixture
 def project(monkeypatch: pytest.MonkeyPatch) -> Iterator[Project]:
     with served(contents := Contents(), WITH_AN_OPERATOR) as farm:
-        made = Project(contents, farm.url)
-        monkeypatch.setattr(made.client, "fetch", made.fetch)
-        monkeypatch.setattr(made.client, "submit", made.minimize)
-        monkeypatch.setattr(FarmReplays, "still_failing", made.still_failing)
-        monkeypatch.setattr(FarmReplays, "run", made.run)
-        monkeypatch.setattr(known_bugs, "BUGS_AT_ONCE", 1)  # the storage in memory has no locks
-        monkeypatch.setattr(known_bugs, "check_build", made.check_build)
-        monkeypatch.setattr(fixes, "connect", lambda: made.client)
-        monkeypatch.setattr(made.client, "farm", lambda: SimpleNamespace(workers=1))
-        yield made
+        yield answer_by_the_truth(Project(contents, Client([farm.url], "a")), monkeypatch)

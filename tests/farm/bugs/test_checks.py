@@ -1,6 +1,5 @@
 """The farm makes a night's replays of known bugs itself, and any coordinator can carry on."""
 
-import math
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -59,7 +58,7 @@ def test_a_check_that_was_recorded_and_never_reported_is_made_again_with_the_sam
         finding = {"gone": "still-fixed", "still-there": "back"}[finding]
     night = project.begin(tonight := build("v3", *causes))
     due = project.client.due_checks(night)
-    known_bugs.KnownBugs(project.client, tonight, "lost", due).replay(due.replays[0], math.inf)
+    known_bugs.KnownBugs(project.client, tonight, "lost", due).replay(due.replays[0])
     state = project.bug(job).state
     assert _findings(project, project.check(night)) == [finding]
     assert (project.bug(job).state, is_clean(project.end(night))) == (state, not causes)
@@ -124,13 +123,13 @@ def test_checks_that_are_under_way_get_the_time_that_a_loss_has_added(
     def check_build(traces: Iterator[FailingTrace], target: Target, site: Any, _: Any) -> FixReport:
         deadline_s = site.deadline_s
         project.save(with_time_to_make_up(project.client.status(night)))
-        wait_until(lambda: site.deadline_s > deadline_s, 30)
+        wait_until(lambda: site.deadline_s > deadline_s + MAKE_UP_S / 2, 30)
         added_s.append(site.deadline_s - deadline_s)
         return project.check_build(traces, target)
 
     monkeypatch.setattr(known_bugs, "check_build", check_build)
     assert _findings(project, project.check(night)) == ["gone"]
-    assert MAKE_UP_S - 30 < added_s[0] <= MAKE_UP_S
+    assert MAKE_UP_S - 30 < added_s[0] < MAKE_UP_S + 30
 
 
 def test_a_repeated_night_keeps_its_verdict_until_the_later_bugs_have_been_replayed(

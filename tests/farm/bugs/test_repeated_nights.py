@@ -41,17 +41,15 @@ def test_a_repeated_command_closes_no_bug_of_a_newer_build(
     assert has_ended or is_clean(project.end(night))
 
 
-@pytest.mark.parametrize(("has_ended", "state"), [(False, "fixed"), (True, "came-back")])
-def test_a_repeated_command_takes_a_fix_back_only_once_its_night_has_ended(
-    project: Project, has_ended: bool, state: str
-) -> None:
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_repeated_command_takes_no_fix_back(project: Project, has_ended: bool) -> None:
     job = project.fail(tonight := build("v1", "a1"), "a1")
     night = _run_the_command(project, tonight)
     if has_ended:
         _end_after_a_run(project, night)
     project.note_check(job, "fixed", build("v2"))
     _run_the_command(project, tonight)
-    assert project.bug(job).state == state
+    assert project.bug(job).state == "fixed"
 
 
 def test_a_repeated_command_makes_no_fix_of_an_earlier_check_of_its_build(project: Project) -> None:
@@ -64,17 +62,15 @@ def test_a_repeated_command_makes_no_fix_of_an_earlier_check_of_its_build(projec
     assert project.bug(job).state == "new"
 
 
-@pytest.mark.parametrize(("back_in", "state"), [("v1", "fixed"), ("v3", "came-back")])
-def test_a_repeated_command_closes_a_bug_again_only_if_no_newer_build_has_it(
-    project: Project, back_in: str, state: str
-) -> None:
+@pytest.mark.parametrize("back_in", ["v1", "v3"])
+def test_a_repeated_command_does_not_close_a_bug_again(project: Project, back_in: str) -> None:
     job = project.fail(old := build("v1", "a1"), "a1")
     project.night(old)
     _end_after_a_run(project, _run_the_command(project, tonight := build("v2")))
     project.night(build(back_in, "a1"))
     assert project.bug(job).state == "came-back"
     _run_the_command(project, tonight)
-    assert project.bug(job).state == state
+    assert project.bug(job).state == "came-back"
 
 
 def test_a_repeated_command_closes_no_later_bug_of_a_build_that_was_fuzzed_before_its_own(
@@ -106,16 +102,10 @@ def test_a_bug_is_new_to_a_night_that_began_while_the_one_that_found_it_was_unde
     project.start(tonight, NightTerms("new"), "monday")
     project.fail(tonight, "a1")
     retry = project.start(tonight, NightTerms("new"), "tuesday")
-    assert is_clean(project.end(retry)) == is_older
+    assert project.end(retry).alarms
 
 
 COMMIT = "4f2a91c07b"
-
-
-def _run_its_course(project: Project, night: str) -> None:
-    project.end(night)
-    job = project.client.status(night)
-    project.save(replace(job, state="done", version=job.version + 1))
 
 
 @pytest.mark.parametrize(
@@ -132,21 +122,19 @@ def test_a_bug_is_new_to_a_retry_if_no_command_has_read_the_verdict_of_its_first
 ) -> None:
     first = project.start(tonight := build(COMMIT, "a1"), NightTerms("new"))
     project.fail(tonight, "a1")
-    _run_its_course(project, first)
+    project.run_its_course(first)
     assert bool(project.night(retry, "new").alarms) == is_new
 
 
-@pytest.mark.parametrize("label", ["", "main"])
-@pytest.mark.parametrize(
-    ("commits", "is_new"),
-    [(("", ""), True), ((COMMIT, COMMIT), True), ((COMMIT, ""), True), ((COMMIT, "5e3b02"), False)],
-)
-def test_a_build_with_the_same_label_is_taken_for_a_retry_unless_its_commit_is_another(
-    project: Project, label: str, commits: tuple[str, str], is_new: bool
+@pytest.mark.parametrize("label", ["", "main", "v1.2"])
+@pytest.mark.parametrize("commits", [("", ""), (COMMIT, COMMIT), (COMMIT, ""), (COMMIT, "5e3b02")])
+def test_a_build_with_another_digest_is_taken_for_a_retry_only_by_its_commit_or_its_version(
+    project: Project, label: str, commits: tuple[str, str]
 ) -> None:
+    is_new = commits == (COMMIT, COMMIT) or (label == "v1.2" and "5e3b02" not in commits)
     first = project.start(tonight := build(label, "a1"), NightTerms("new", commit=commits[0]))
     bug = project.bug(project.fail(tonight, "a1")).bug
-    _run_its_course(project, first)
+    project.run_its_course(first)
     terms = NightTerms("new", present=(bug,), commit=commits[1])
     assert bool(project.end(project.start(build(label, "a1", "again"), terms)).alarms) == is_new
 
@@ -154,8 +142,8 @@ def test_a_build_with_the_same_label_is_taken_for_a_retry_unless_its_commit_is_a
 def test_a_retry_answers_alike_though_a_later_build_has_had_its_night(project: Project) -> None:
     first = project.start(tonight := build("v1", "a1"), NightTerms("new"))
     project.fail(tonight, "a1")
-    _run_its_course(project, first)
-    _run_its_course(project, project.start(build("v2", "a1"), NightTerms("new")))
+    project.run_its_course(first)
+    project.run_its_course(project.start(build("v2", "a1"), NightTerms("new")))
     assert project.night(tonight, "new").alarms
 
 
@@ -171,7 +159,7 @@ def test_a_bug_that_only_a_branch_had_during_the_last_night_is_new_once_it_is_me
 ) -> None:
     night = project.start(build("v1"), NightTerms("new"))
     project.fail(build("branch", "a1"), "a1")
-    _run_its_course(project, night)
+    project.run_its_course(night)
     assert project.night(build("v2", "a1"), "new").alarms
 
 
@@ -179,7 +167,7 @@ def test_a_bug_that_only_a_branch_had_during_the_last_night_is_new_once_it_is_me
 def test_a_bug_of_the_baseline_stays_old(project: Project, step: str) -> None:
     night = project.start(first := build("v1", "a1", "a2"), NightTerms("new"))
     one, other = (project.fail(first, cause) for cause in ("a1", "a2"))
-    _run_its_course(project, night)
+    project.run_its_course(night)
     tonight = build("v2", "a1", "a2")
     assert is_clean(project.night(tonight, "new"))
     if step == "a branch passes":
@@ -201,7 +189,7 @@ def test_a_user_can_name_an_ended_night_as_the_baseline(project: Project) -> Non
     assert is_clean(project.night(tonight, "new"))
 
 
-def test_a_repeated_command_that_reopens_one_bug_makes_no_fix_of_anothers_check(
+def test_a_repeated_command_neither_reopens_one_bug_nor_makes_a_fix_of_anothers_check(
     project: Project,
 ) -> None:
     back = project.fail(tonight := build("v1", "a1"), "a1")
@@ -210,8 +198,9 @@ def test_a_repeated_command_that_reopens_one_bug_makes_no_fix_of_anothers_check(
     project.night(newer)
     project.note_check(later, "fixed", tonight)
     assert (project.bug(back).state, project.bug(later).state) == ("fixed", "new")
+    listed = project.client.bugs(0.0).bugs
     _run_the_command(project, tonight)
-    assert (project.bug(back).state, project.bug(later).state) == ("came-back", "new")
+    assert project.client.bugs(0.0).bugs == listed
 
 
 def test_a_repeated_command_asks_again_for_the_replays_that_it_gave_up(project: Project) -> None:

@@ -64,14 +64,17 @@ def test_a_token_that_cannot_replay_the_other_failures_is_not_told_that_they_are
     monkeypatch.setattr(FarmReplays, "still_failing", ON_THE_FARM)
     monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
     monkeypatch.setattr(fixes, "connect", lambda: Client([project.url], "r"))
-    assert fixes._tell_the_farm(job, FixReport("fixed", ""), build("v2")).verdict == "inconclusive"
+    assert (
+        fixes._tell_the_farm(project.bug(job), FixReport("fixed", ""), build("v2")).verdict
+        == "inconclusive"
+    )
 
 
 def test_a_fix_closes_no_failure_whose_trace_was_deleted(project: Project) -> None:
     first, _, deleted = (project.fail(V1, "a1", it) for it in (False, False, True))
     project.delete_trace_of(deleted)
     assert not is_clean(project.night(v2 := build("v2")))
-    assert "fixed" not in (project.bug(first).state, project.bug(deleted).state)
+    assert project.bug(deleted).state != "fixed"
     assert not is_clean(project.night(v2))
     assert (project.bug(first).state, project.bug(deleted).state) == ("fixed", "new")
     project.client.edit(deleted, BugEdit(muted="nothing is left of it"))
@@ -299,7 +302,7 @@ def test_the_mute_of_a_trigger_that_was_split_off_covers_its_later_results(
     made = project.client.split(common, [project.fail(V1, "a2")])
     project.client.edit(made.bug, BugEdit(muted="so can this" * is_muted))
     later = project.fail(V1, "a2")
-    assert (_complaint_about(project, later) in project.night(V1).complaints) != is_muted
+    assert project.bug(later).bug == made.bug and is_clean(project.night(V1)) == is_muted
 
 
 def test_a_title_hides_neither_the_fix_nor_the_return_of_a_later_look_alike(

@@ -64,6 +64,7 @@ def after(*steps: Job | Entry) -> Sorter:
         [seen(V0, 50, submitted_s=600)],
         [seen(V0, 600), seen(V0, 50, submitted_s=700)],
         [seen(Build(V1.digest, "relabelled"), 200, submitted_s=600)],
+        [seen(Build(V1.digest, "relabelled"), 600)],
         [begun(V1, 550, is_night=True), seen(V1, 200, submitted_s=600)],
         [checked("still-there", V1, 600)],
         [checked("inconclusive", V3, 600)],
@@ -83,7 +84,6 @@ def test_an_old_trace_or_an_old_build_cannot_reopen_a_fixed_bug(steps: list[Job 
         ([seen(V2, 400, submitted_s=600)], V2),
         ([seen(V2, 400)], V2),  # whose minimization ended after the check
         ([begun(V1, 550, is_night=True), checked("still-there", V1, 600)], V1),
-        ([seen(Build(V1.digest, "reverted"), 600)], Build(V1.digest, "reverted")),
     ],
 )
 def test_a_later_build_brings_it_back_and_so_does_the_one_that_was_called_fixed(

@@ -105,7 +105,7 @@ def test_fixed_says_why_its_verdict_leaves_a_bug_open(
     bug = client.bug("job0" if shape == "flap" else "job1").bug.bug
     monkeypatch.setattr(fixes, "connect", lambda: client)
     monkeypatch.setattr(fixes, "note", notes.append)
-    fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), target)
+    fixes._tell_the_farm(client.bug(bug).bug, FixReport("fixed", "all were clean", []), target)
     assert client.bug(bug).bug.state != "fixed"
     assert notes and notes[-1].startswith("The fix is not recorded") and why in notes[-1]
 
@@ -179,7 +179,9 @@ def test_a_fix_is_not_recorded_unless_the_bugs_other_failures_are_gone_or_set_ap
     monkeypatch.setattr(FarmReplays, "still_failing", still_failing)
     monkeypatch.setattr(Client, "farm", lambda _: SimpleNamespace(workers=1))
     monkeypatch.setattr(fixes, "connect", lambda: client)
-    told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    told = fixes._tell_the_farm(
+        client.bug(bug).bug, FixReport("fixed", "all were clean", []), Target("t", ("t",))
+    )
     assert client.bug(bug).bug.fixed_build is None
     assert told.verdict == ("inconclusive" if mishap == "the farm goes down" else "still-there")
 
@@ -191,7 +193,9 @@ def test_a_fix_is_not_recorded_while_no_worker_can_replay_the_bugs_other_failure
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
     bug = client.bug("job1").bug.bug
     monkeypatch.setattr(fixes, "connect", lambda: client)
-    told = fixes._tell_the_farm(bug, FixReport("fixed", "all were clean", []), Target("t", ("t",)))
+    told = fixes._tell_the_farm(
+        client.bug(bug).bug, FixReport("fixed", "all were clean", []), Target("t", ("t",))
+    )
     assert client.bug(bug).bug.fixed_build is None
     assert told.verdict == "inconclusive"
 
@@ -204,7 +208,7 @@ def test_no_build_passes_if_the_farm_goes_before_the_other_failures_are_replayed
     client: Client, contents: Contents, monkeypatch: pytest.MonkeyPatch, call: str, verdict: str
 ) -> None:
     _save(contents, failure("job1", "flap", build=V1), failure("job2", "flap", 200, build=V1))
-    bug = client.bug("job1").bug.bug
+    bug = client.bug("job1").bug
 
     def fail(*_: object, **__: object) -> None:
         raise FarmError("no coordinator answers")
@@ -303,7 +307,7 @@ def _tell(client: Client, bug: str, target: Target, failing: str = "") -> None:
     report = FixReport("still-there", "", [hit]) if failing else FixReport("fixed", "")
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(fixes, "connect", lambda: client)
-        fixes._tell_the_farm(bug, report, target)
+        fixes._tell_the_farm(client.bug(bug).bug, report, target)
 
 
 def test_a_check_that_only_another_bugs_failure_failed_leaves_with_that_failure(

@@ -71,7 +71,8 @@ def test_a_night_replays_a_duplicate_whose_two_bugs_were_fixed_on_separate_branc
     if are_merged:
         project.client.merge(one, other)
     assert is_clean(project.night(build("both", "c1"))) == (cause == "a1")
-    assert not (project.bug(one).owes_replays and project.bug(other).owes_replays)
+    trace = project.client.status(duplicate).trace
+    assert (trace in project.passed) == (cause == "a1")
 
 
 def test_a_night_replays_an_unsorted_duplicate_that_came_after_both_fixes(project: Project) -> None:

@@ -82,7 +82,13 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
         project.check(night)
     verdict = project.end(night)
     assert (is_clean(verdict), bool(verdict.alarms)) == (replays == "clean", replays == "failing")
-    assert project.bug(later) == listed
+    if replays == "failing":  # what the night has seen is a fact about its build
+        assert build_of(tonight).digest in project.client.bug(later).seen_in
+        assert not project.bug(later).is_closed
+    elif change.startswith("listed"):  # this build may never have had it
+        assert project.bug(later) == listed
+    else:
+        assert project.bug(later).is_closed == (change == "reopened" or replays == "clean")
 
 
 @pytest.mark.parametrize("is_replayed", [False, True])
@@ -134,7 +140,8 @@ def test_another_teams_night_hides_no_bug_of_a_former_name(
     project.fail(V2, "b1")
     tried = []
     monkeypatch.setattr(
-        "winnow.farm.rechecks.known_bugs.KnownBugs._try", lambda _, bug, __: tried.append(bug.bug)
+        "winnow.farm.rechecks.known_bugs.KnownBugs._try",
+        lambda _, due, __: tried.append(due.bug.bug),
     )
     project.recheck(V2)
     assert tried == [former.bug]
@@ -149,8 +156,9 @@ def test_a_night_replays_the_bug_that_its_own_check_has_left_open(
 ) -> None:
     first, cut_short = project.fail(V1, "a1"), project.fail(V1, "a1")
     monkeypatch.setattr(FarmReplays, "still_failing", _cut_all_short)
-    absent = project.recheck(build("v2")).absent
-    assert sorted(project.bug(each).bug for each in (first, cut_short)) == sorted({*absent})
+    known = project.client.night(project.check(project.begin(build("v2")))).known
+    gone = [each.bug.bug for each in known if each.finding == "gone"]
+    assert sorted(project.bug(each).bug for each in (first, cut_short)) == sorted(gone)
     assert project.bug(cut_short).check is not None
 
 

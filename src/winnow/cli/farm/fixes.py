@@ -20,11 +20,11 @@ from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
 from winnow.fixes.counts import Counts
 from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import Build, build_of, lacks_commits
+from winnow.trace.targets.build import build_of, lacks_commits
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
-    from winnow.farm.bugs.records import Bug
+    from winnow.farm.bugs.records import Bug, BugDetail, CheckRequest
     from winnow.farm.client import Client
     from winnow.fixes.replaying import ReplaySite, TracesOfBug
 
@@ -105,7 +105,7 @@ def fixed(
     began_s, deadline_s = time.monotonic(), deadline_after(max_seconds)
     target = options.load_target_with(target_path, env, build)
     judged = under(judge, target)
-    traces, bug_id = traces_of(
+    traces, known = traces_of(
         bug,
         with_original=not original,
         other_shapes=MOST_OTHER_SHAPES,
@@ -134,11 +134,15 @@ def fixed(
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
     seconds = time.monotonic() - began_s
-    if bug_id is not None:
+    if known is not None:
         judged = as_judged_in(finding, judged)
-        finding = _tell_the_farm(bug_id, finding, target, judged, current, target_path, deadline_s)
+        finding = _tell_the_farm(known, finding, target, judged, current, target_path, deadline_s)
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
-    result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
+    result = {
+        **msgspec.structs.asdict(finding),
+        "bug": known and known.bug,
+        "seconds": round(seconds, 3),
+    }
     finish(_describe(finding), result, Status.of(verdict_on(finding)))
 
 
@@ -229,10 +233,10 @@ def traces_of(
     other_shapes: int,
     to_run_here: bool,
     to_check: Target | None = None,
-) -> tuple["TracesOfBug", str | None]:
+) -> tuple["TracesOfBug", "Bug | None"]:
     """Loads the traces to replay for `bug`, which is a file or the id of a bug on the farm.
 
-    Returns them with the smallest first, and the bug's whole id if it came from the farm.
+    Returns them with the smallest first, and the bug as it was then, if it came from the farm.
     """
     from winnow.farm.rechecks.bug_traces import fetch_bundles, traces_of_bug
     from winnow.fixes.replaying import FailingTrace, TracesOfBug
@@ -258,7 +262,7 @@ def traces_of(
         raise traces.error
     if to_run_here:
         fetch_bundles(client, traces.found)
-    return traces, found.bug
+    return traces, found
 
 
 def replays_here(jobs: int | None, deadline_s: float = math.inf) -> "ReplaySite":
@@ -314,7 +318,7 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
 
 
 def _tell_the_farm(
-    bug: str,
+    known: "Bug",
     finding: FixReport,
     target: Target,
     judged: Target | None = None,
@@ -324,95 +328,110 @@ def _tell_the_farm(
 ) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
-    It fails with a read-only token, for example. A fix is recorded only once the bug's other
-    failures have been replayed. Returns the finding, which those replays may have overturned.
+    `known` is the record whose traces were checked, and other failures may have joined it since. A
+    fix is recorded only once those have been replayed too, which takes a token that may submit.
+    Returns the finding, which those replays may have overturned.
     """
-    from winnow.farm.bugs.records import FixCheck
+    from winnow.farm.bugs.records import CheckRequest
     from winnow.farm.client import FarmError
     from winnow.farm.rechecks.bug_traces import failing_jobs
     from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
 
-    build, verdict, reason = build_of(target), finding.verdict, finding.reason
-    has_workers = None  # until the farm has answered
+    build, hits, cleared = build_of(target), failing_jobs(finding, known), [known.job]
+    is_settled = False  # whether the finding stands, whatever becomes of the farm
     try:
-        client = connect()
-        known = (listed := client.bug(bug)).bug.as_noted()
-        jobs = failing_jobs(finding, known)
-        traces = known.failures + known.second_searches + len(listed.unsorted)
-        has_more = is_gone_by_its_own_road(finding) and traces > 1
-        has_workers = has_more and client.farm().workers > 0
-        if has_more and not has_workers and verdict == "fixed":
-            reason = (
-                "it passes here, but the farm has no worker to replay the bug's other failures "
-                "(start one, and check it again)"
-            )
-            is_settled = known.state == "fixed"  # they were replayed when it was closed
-            return (
-                finding if is_settled else replace(finding, verdict="inconclusive", reason=reason)
-            )
+        client, told = connect(), finding
         try:
-            if has_workers:
-                owed = _replay_other_failures(client, known, judged or target, deadline_s)
-                jobs = jobs or owed
+            if is_gone_by_its_own_road(finding):
+                cleared = _replay_others(client, known, finding, judged or target, deadline_s)
+                if not cleared:
+                    return finding
         except NotFixedError as error:
-            jobs += error.jobs
-            if verdict == "fixed" or error.jobs:
-                verdict, reason = error.verdict, str(error)
-                finding = replace(finding, verdict=verdict, reason=reason)
+            hits += error.jobs
+            if finding.verdict == "fixed" or error.jobs:
+                finding = told = replace(finding, verdict=error.verdict, reason=str(error))
         else:
             # What failed is then another bug's. To note it here would keep this one open.
-            if verdict == "still-there" and client.bug(bug).bug.shapes < known.shapes:
-                verdict, reason = (
-                    "inconclusive",
-                    "only roads that have now been split off still failed",
-                )
-        is_older = checkout is not None and lacks_commits(checkout, known.commits)
-        check = FixCheck(verdict, build.label, reason[:1000], build.digest, is_current, is_older)
-        known = client.note_check(bug, check, jobs=jobs)
-        if verdict == "fixed" and known.state != "fixed":
-            note(f"The fix is not recorded: {_why_it_stays_open(known, build)}.")
-        elif verdict == "fixed" and not known.is_closed:
-            note("The bug stays open until a night's build passes too, or you say --current.")
+            if finding.verdict == "still-there" and client.bug(known.bug).bug.shapes < known.shapes:
+                reason = "only roads that have now been split off still failed"
+                told = replace(finding, verdict="inconclusive", reason=reason)
+        is_settled = True
+        check = CheckRequest(
+            *(told.verdict, build.label, told.reason[:1000], build.digest, is_current),
+            is_older=checkout is not None and lacks_commits(checkout, known.commits),
+            cleared=tuple(cleared) if told.verdict == "fixed" else (),
+        )
+        client.note_check(known.bug, check, jobs=hits)
+        if told.verdict == "fixed":
+            return _as_recorded(finding, client.bug(known.bug), check)
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")
-        if has_workers is None and verdict == "fixed":
+        if not is_settled and finding.verdict == "fixed":
             reason = f"it passes here, but any other failures of the bug were not replayed: {error}"
             return replace(finding, verdict="inconclusive", reason=reason)
     return finding
 
 
-def _replay_other_failures(
-    client: "Client", bug: "Bug", target: Target, deadline_s: float
+def _replay_others(
+    client: "Client", bug: "Bug", finding: FixReport, target: Target, deadline_s: float
 ) -> list[str]:
-    """Returns the unsorted duplicates whose replays are left to a later check."""
+    """Has the farm replay the bug's other failures, and returns the jobs of all that were clean.
+
+    If it cannot, the check may do without that for a closed bug whose failures have all passed on
+    a current build. The list is then empty.
+    """
     from winnow.farm.client import FarmError, TokenError
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.leftovers import NotFixedError, sort_leftovers
 
+    listed = client.bug(bug.bug)
+    if all(each.job == bug.job and not each.is_packed for each in listed.possible_failures):
+        return [bug.job]
+    have_passed = all(each.job in listed.retired for each in listed.failures)
+    may_do_without = finding.verdict == "fixed" and have_passed
+    if not client.farm().workers:
+        if may_do_without:
+            return []
+        raise NotFixedError(
+            "inconclusive",
+            "it passes here, but the farm has no worker to replay the bug's other failures "
+            "(start one, and check it again)",
+        )
     note("The farm is replaying the bug's other failures on this build.")
     try:
-        told, owed = sort_leftovers(client, bug, target, FarmReplays(client, deadline_s=deadline_s))
+        site = FarmReplays(client, deadline_s=deadline_s)
+        told, cleared = sort_leftovers(client, bug, target, site, report=finding)
     except (FarmError, BadInputError) as error:
-        if isinstance(error, TokenError) and bug.state == "fixed":
-            raise  # they were replayed when it was closed
+        if isinstance(error, TokenError) and may_do_without:
+            note(f"The farm has not recorded the verdict: {error}")
+            return []
         reason = f"the bug's other failures could not be replayed: {error}"
         raise NotFixedError("inconclusive", reason) from error
     if time.monotonic() > deadline_s:
         reason = "the time ran out while the bug's other failures were replayed"
         raise NotFixedError("inconclusive", f"{reason}. {told}" if told else reason)
     note(told or "None fails.")
-    if owed:
-        note("A night will replay its unsorted duplicates once no other bug is in their way.")
-    return owed
+    return cleared
 
 
-def _why_it_stays_open(bug: "Bug", checked: Build) -> str:
-    """Why a clean check has not closed a bug, by the rules in `farm/bugs/states.py`."""
-    if bug.check and bug.check.verdict == "inconclusive":
-        return f"{bug.check.reason}. If it is the fix, say --current, or run a night on it"
-    if bug.fixed_build and bug.fixed_build.digest == checked.digest:
-        return f"the bug has been seen in {bug.back_build or checked}, so it stays open"
-    return (
-        f"this build is older than {bug.first_build}, in which the bug was first seen. If you have "
-        "gone back to it, say --current, or run a night on it"
-    )
+def _as_recorded(finding: FixReport, listed: "BugDetail", check: "CheckRequest") -> FixReport:
+    """Says what the farm has made of a clean check, by the rules in `farm/bugs/states.py`.
+
+    The build does not pass if the farm knows more against it than the check did.
+    """
+    bug, roads = listed.bug, {it.shape for it in listed.failures if it.job in check.cleared}
+    if check.digest in listed.seen_in:
+        reason = "it passes now, but the bug has been seen in this very build"
+    elif any(each.shape not in roads for each in listed.failures if each.shape):
+        reason = "it passes, but a result has just joined the bug (check it again)"
+    else:
+        if bug.state != "fixed":
+            note(
+                f"The fix is not recorded: this build is older than {bug.first_build}, in which "
+                "the bug was first seen. If it is the fix, say --current, or run a night on it."
+            )
+        elif not bug.is_closed:
+            note("The bug stays open until a night's build passes too, or you say --current.")
+        return finding
+    note(f"The fix is not recorded: {reason}.")
+    return replace(finding, verdict="inconclusive", reason=reason)

@@ -14,10 +14,11 @@ from winnow.cli import options
 from winnow.cli.connection import PriorityOption, connect
 from winnow.cli.farm import fixes
 from winnow.cli.output import Status, example, finish, note
+from winnow.farm.bugs.records import COMMIT
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
 from winnow.fixes.reports import FixReport, verdict_on
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.build import build_of
+from winnow.trace.targets.build import Build, build_of, has_commit
 from winnow.trace.targets.projects import begin_alike, is_one_project, may_be_compared
 from winnow.trace.targets.target import Judging, Target
 from winnow.trace.words import counted
@@ -80,7 +81,7 @@ def regress(
     began_s, deadline_s = time.monotonic(), fixes.deadline_after(max_seconds)
     seconds = min(seconds, deadline_s - began_s)
     target = options.load_target_with(target_path, env, build)
-    bugs = {} if results else _fixed_bugs(connect())
+    bugs = {} if results else _fixed_bugs(connect(), target, target_path)
     traces, others = (_traces_in(results), []) if results else _traces_of(connect(), bugs, target)
     options.prepare_junit(junit)
     judged, site = fixes.under(judge, target), None
@@ -141,9 +142,26 @@ def _files_in(folder: Path, seen: set[Path]) -> Iterator[Path]:
             yield from _files_in(entry, seen)
 
 
-def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
-    """The bugs that were fixed at some time and are not muted, even if they have come back."""
-    return {bug.bug: bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted}
+def _fixed_bugs(client: "Client", target: Target, checkout: Path) -> dict[str, "Bug"]:
+    """The bugs that are not muted, and whose fixes this build should have."""
+    with_nights, build = {each.target for each in client.builds_with_nights()}, build_of(target)
+
+    def should_have(bug: "Bug", fix: Build) -> bool:
+        """A fix that never reached the current build holds only for the builds that follow it."""
+        if bug.was_closed or fix.digest == build.digest or fix.has_lower_version_than(build):
+            return True
+        if commit := COMMIT.fullmatch(fix.label):  # if it is dirty, that commit lacks the fix
+            return fix.label == build.label if commit[2] else has_commit(checkout, commit[1])
+        return bug.target not in with_nights  # as in farm/bugs/states.py
+
+    bugs = {}
+    for bug in client.bugs().bugs:
+        if bug.fixed_build and not bug.muted:
+            if should_have(bug, bug.fixed_build):
+                bugs[bug.bug] = bug
+            elif bug.is_of(target.filed_under):
+                note(f"Leaving out bug {bug.bug}: its fix in {bug.fixed_build} may be unmerged.")
+    return bugs
 
 
 def _of_any_project(build: Target) -> Target:

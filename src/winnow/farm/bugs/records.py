@@ -16,7 +16,9 @@ from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
 LOG = "triage"
 MAX_SPLIT_JOBS = 10_000
-MAX_JOBS_OF_A_CHECK = 50
+MAX_JOBS_OF_A_CHECK = 50  # that it has reproduced
+MAX_CLEARED_JOBS = 10_000  # in one request
+MAX_MET_VIOLATIONS = 8
 MAX_REPLAYS_IN_A_JOB = 1000
 MAX_TRACES_IN_A_JOB = 100
 MAX_SUSPECTS = 1000
@@ -56,6 +58,7 @@ class Failure(Struct, frozen=True, gc=False):
     is_packed: bool = False
     count: int = 1
     is_second_search: bool = False  # its `count` is 0, since the first search counts its run
+    is_of_an_upgrade: bool = False  # an older build ran too, and the fault may be that one's
 
 
 class Road(Struct, frozen=True):
@@ -65,7 +68,7 @@ class Road(Struct, frozen=True):
     results: int
 
 
-class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
+class FixCheck(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     verdict: FixVerdict
     build: Words  # the label of the build that was checked
     reason: Words
@@ -76,6 +79,23 @@ class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def checked_build(self) -> Build:
         return Build(self.digest, self.build[:MAX_LABEL_LENGTH])
+
+
+class MetViolation(Struct, frozen=True, forbid_unknown_fields=True):
+    """A violation that a replay has met while it looked for another."""
+
+    # Its `group` under each of the names that its controller has had, as if of the default team.
+    groups: Annotated[tuple[Id, ...], Meta(max_length=2)]
+    words: Words
+
+
+class CheckRequest(FixCheck, frozen=True, forbid_unknown_fields=True):
+    """A check as it is sent to the farm, with the facts that it has found."""
+
+    # The jobs of the failures that a clean check has replayed. With none it speaks of all.
+    cleared: Annotated[tuple[Id, ...], Meta(max_length=MAX_CLEARED_JOBS)] = ()
+    is_aside: bool = False  # it only says what this build has, and changes no bug's state
+    met: Annotated[tuple[MetViolation, ...], Meta(max_length=MAX_MET_VIOLATIONS)] = ()
 
 
 class StoredBuild(Struct, frozen=True):
@@ -149,9 +169,11 @@ class Bug(Struct, frozen=True, kw_only=True):
     repeat: int = 1  # for how many rounds its best result is played at most
     second_searches: int = 0  # listed besides `failures`, since their runs are counted already
     other_targets: tuple[str, ...] = ()  # whose failures a merge has put in it
-    owes_replays: bool = False  # its latest clean check has left out some unsorted duplicates
     is_closed: bool = False  # it is fixed, and the project's current build has passed too
     was_closed: bool = False  # at some time, even if it has come back since
+    closed_unix_s: float | None = None  # when that first was
+    # It is closed, but was seen in this build, of which it is not known whether it follows the fix.
+    maybe_back_build: Build | None = None
     # The best result of the road that its ticket or mute was given to, if `job` has another road.
     noted_job: str = ""
     noted_shape: str = ""
@@ -176,12 +198,6 @@ class Bug(Struct, frozen=True, kw_only=True):
         """Those of the first and the last build that have shown it, if their labels tell."""
         builds = filter(None, (self.first_build, self.last_build))
         return {commit[1] for each in builds if (commit := COMMIT.fullmatch(each.label))}
-
-    @property
-    def parts(self) -> tuple[str, ...]:
-        """The ids of what a check of it covers. A later merge, return or road adds one."""
-        roads = [f"{self.bug}-{self.shapes}"] if self.shapes > 1 else []
-        return self.bug, *self.merged, *self.returns, *roads
 
     @property
     def name(self) -> str:
@@ -229,9 +245,8 @@ class News(Struct, frozen=True):
     bug: str
     event: Literal["new-bug", "fixed", "came-back"]
     build: Build | None = None
-    # The time of the fix, which tells one fix of a bug from the next. For a return it is that of
-    # any later split, since the return that was told before may have gone with that.
-    since_unix_s: float = 0.0
+    since_unix_s: float = 0.0  # when it happened, which tells one fix of a bug from the next
+    fixed_unix_s: float = 0.0  # the time of the fix that it tells of, or that it undoes
 
     @property
     def key(self) -> str:
@@ -257,6 +272,9 @@ class BugDetail(Struct, frozen=True):
     failures: list[Failure]  # newest first
     unsorted: list[UnsortedDuplicate] = []
     beyond_mute: list[str] = []  # if it is muted, the jobs of results that this does not cover
+    # If it is closed: when each failure first passed on a current build, by its job.
+    retired: dict[str, float] = {}
+    seen_in: list[str] = []  # the digests of the builds that have shown it
 
     @property
     def possible_failures(self) -> list[Failure]:
@@ -319,6 +337,14 @@ class Checked(Struct, frozen=True, tag=True):
     check: FixCheck
     jobs: tuple[str, ...] = ()  # whose failures it reproduced; an earlier version noted none
     closes: bool = True  # False if the project's current build was another at that time
+    cleared: tuple[str, ...] = ()  # these three as in CheckRequest
+    is_aside: bool = False
+    met: tuple[MetViolation, ...] = ()
+
+    @property
+    def named_jobs(self) -> tuple[str, ...]:
+        """Those of whose failures its verdict speaks."""
+        return {"still-there": self.jobs, "fixed": self.cleared}.get(self.check.verdict, ())
 
 
 class Edited(Struct, frozen=True, tag=True):

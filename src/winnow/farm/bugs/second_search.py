@@ -17,6 +17,7 @@ from winnow.replay.attempt import Attempt
 _OF_THE_FAILURE = (
     *("target", "build", "team", "cores", "part_of", "submitted_unix_s", "recorded_unix_s"),
     *("group", "invariant", "symptom", "trace", "original_inputs", "first_guess"),
+    "is_of_an_upgrade",
 )
 
 

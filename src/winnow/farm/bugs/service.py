@@ -13,7 +13,7 @@ from copy import copy
 from typing import Literal
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, astuple, fields, replace
 
 from winnow.diagnosis.record import digest
 from winnow.farm.bugs import records
@@ -177,16 +177,26 @@ class Triage:
     async def note_check(
         self, bug: str, check: records.FixCheck, key: str, by: str, jobs: tuple[str, ...] = ()
     ) -> Bug:
+        """`jobs` are those whose failures the check has reproduced."""
+        sent = records.CheckRequest(**asdict(check))
+        told = records.FixCheck(*astuple(sent)[: len(fields(records.FixCheck))])
+
         def decide() -> Decision:
-            are_known = all(map(self.sorter.bug_of, jobs))
-            found, states = self._sorted(bug), self.sorter.states
-            if check.verdict == "fixed" and (why := states.why_it_predates(found, check)):
-                reason = f"it passes, but {why}, so it may never have had the bug"
-                return records.Checked(
-                    found.bug, replace(check, verdict="inconclusive", reason=reason)
-                )
-            closes = check.is_current or states.may_close(found, check.digest)
-            return records.Checked(found.bug, check, jobs if are_known else (), closes)
+            found, builds = self._sorted(bug), self.sorter.builds
+            was_seen = bool(told.digest) and self.sorter.was_seen_in(found.bug, told.checked_build)
+            is_void = told.verdict == "fixed" and (
+                was_seen or builds.is_said_to_predate(told, found)
+            )
+            current = builds.current_of(found)
+            return records.Checked(
+                found.bug,
+                told,
+                jobs if all(map(self.sorter.bug_of, jobs)) else (),
+                closes=not is_void and (told.is_current or told.digest in current or not current),
+                cleared=sent.cleared,
+                is_aside=sent.is_aside or is_void,
+                met=sent.met,
+            )
 
         await self._record(decide, f"check {bug} {key}", by)
         return self.bug(bug)

@@ -24,6 +24,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import cache
+from operator import attrgetter
 from sys import intern
 from typing import NamedTuple, get_args
 
@@ -31,11 +32,14 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.record import digest
 from winnow.farm.bugs import records
+from winnow.farm.bugs.builds import Builds
 from winnow.farm.bugs.explaining import Explanations, LookAlikes, Traits, look_alikes_of
+from winnow.farm.bugs.facts import BuildFacts
 from winnow.farm.bugs.mutes import Mutes
+from winnow.farm.bugs.notes import Notes
 from winnow.farm.bugs.records import Bug, BugState, Entry, Failure, News
 from winnow.farm.bugs.splits import TRACE_DIGITS, Splits
-from winnow.farm.bugs.states import BugStates
+from winnow.farm.bugs.states import standing_of
 from winnow.farm.model.jobs import OPEN_STATES, Freeze, Job, NotFoundError
 from winnow.trace.targets.build import Build
 
@@ -72,16 +76,21 @@ class _Summary(NamedTuple):
     bug: Bug
     failures: list[Failure]  # oldest first
     news: list[News]  # of its fixes and returns
+    seen_in: set[tuple[str, bool]]  # as in `BugStanding`
     best_of_parts: Callable[[], set[str]]  # worked out only if a retention asks
     roads: Counter[str]
     best_results: dict[tuple[str, str, Build | None], Failure]  # by pile, road and build
+    unmet_needs: dict[tuple[Build, float, float], str]  # the answers that have been worked out
 
 
 class Sorter:
     def __init__(self) -> None:
-        self.states = BugStates()
+        self.builds = Builds()
         self._members: dict[str, _Member] = {}  # these two by job
         self._pile_of: dict[str, str] = {}
+        self.facts = BuildFacts(self._pile_of)
+        self._notes = Notes()
+        self._decided_unix_s = 0.0  # the time of the latest check or merge
         self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
@@ -96,8 +105,7 @@ class Sorter:
         self._summaries: dict[str, _Summary] = {}
 
     def take_job(self, job: Job) -> None:
-        if self.states.take_job(job):
-            self._summaries.clear()
+        self._take_build_of(job)
         if job.kind != "minimize":
             return
         before, member = self._members.get(job.job), _member_of(job)
@@ -125,6 +133,15 @@ class Sorter:
         for each in self._early_matches.pop(job.job, ()):
             self._take_match(each)
 
+    def _take_build_of(self, job: Job) -> None:
+        # A replay may be of a pull request, which says nothing of when that code was merged.
+        if job.build and job.kind != "replay":
+            self._take_build(job.build, job.recorded_unix_s or job.submitted_unix_s)
+
+    def _take_build(self, build: Build, unix_s: float) -> None:
+        if self.builds.take(build, unix_s):
+            self._summaries.clear()
+
     def _take_match(self, job: Job) -> None:
         result = self._members.get(job.duplicate_of or "")
         if result is None or result.failure.shape is None:
@@ -145,8 +162,7 @@ class Sorter:
         before, member = self._members.get(like.job), _member_of(like)
         member = member._replace(failure=replace(member.failure, is_packed=True, count=count))
         if before is None and count:
-            if self.states.take_job(like):
-                self._summaries.clear()
+            self._take_build_of(like)
             self._members[like.job] = member
             self._ended[member.look_alikes].append(like.job)
             self._file([like.job])
@@ -160,10 +176,27 @@ class Sorter:
             self._summaries.pop(self.resolve(pile), None)
 
     def take_entry(self, entry: Entry) -> None:
-        self._summaries.clear()
-        self.states.take_entry(entry)
+        decision = entry.decision
+        about = decision.out_of if isinstance(decision, records.Split) else ""
+        bug = self.resolve(about or getattr(decision, "bug", ""))
+        piles = bug, *self._merged_with(bug)
+        self.facts.take_entry(entry, piles)
+        self._notes.take_entry(entry, piles)
         self.mutes.take_entry(entry)
-        match entry.decision:
+        if isinstance(decision, records.Checked | records.Merged):
+            self._decided_unix_s = max(self._decided_unix_s, entry.unix_s)
+        # Each night makes a check for each known bug, so only what may have changed is summed anew.
+        self._summaries.pop(bug, None)
+        match decision:
+            case records.Checked(check=check):
+                self._take_build(check.checked_build, entry.unix_s)
+                for job in decision.named_jobs:
+                    self._summaries.pop(self.bug_of(job) or "", None)
+            case records.Stored(stored, is_nights):
+                self._take_build(stored.build, entry.unix_s)
+                self.builds.take_stored(stored, is_nights, entry.unix_s)
+                if is_nights:
+                    self._summaries.clear()
             case records.Announced(bug, ""):
                 self._announced.add(bug)
             case records.Merged(bug, into) if self.resolve(bug) != self.resolve(into):
@@ -174,7 +207,8 @@ class Sorter:
                         del self._merged_into[pile]
             case records.Split() as split:
                 self._take_split(split, entry.unix_s)
-        if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):
+        if isinstance(decision, records.Merged | records.Unmerged | records.Split):
+            self._summaries.clear()
             self._file(self._members)
 
     def _take_split(self, split: records.Split, unix_s: float) -> None:
@@ -197,9 +231,16 @@ class Sorter:
     def split_of(
         self, made: str, bug: str, jobs: tuple[str, ...], with_roads: bool, is_news: bool
     ) -> records.Split:
-        """The decision that makes a bug of these jobs, with all that they stand for just now."""
+        """The decision that makes a bug of these jobs, with all that they stand for just now.
+
+        A user who takes out every result of a road means its later results too.
+        """
         named = [self._members[job] for job in jobs]
-        roads = tuple(dict.fromkeys(it.road for it in named if with_roads and it.failure.shape))
+        roads = tuple(dict.fromkeys(it.road for it in named if it.failure.shape))
+        if not with_roads:
+            staying = {each.job for each in self.failures(bug)}.difference(jobs)
+            kept = {self._members[job].road for job in staying}
+            roads = tuple(road for road in roads if road not in kept and not is_news)
         # A job that a user has moved here may be of a road that leads to another bug.
         if any(self.resolve(self._splits.pile_of_road(it) or it[0]) != bug for it in roads):
             roads = ()
@@ -321,6 +362,9 @@ class Sorter:
             bug = self._merged_into[bug]
         return bug
 
+    def _merged_with(self, bug: str) -> list[str]:
+        return sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
+
     def ids(self) -> set[str]:
         """The ids of all bugs, including those that have been merged into others."""
         return {*self._piles, *self._merged_into}
@@ -372,11 +416,28 @@ class Sorter:
         """The failures that belong to a bug, the newest first."""
         return self._summary(bug).failures[::-1]
 
-    def was_seen_in(self, bug: str, build: Build | None) -> bool:
-        """Whether a failure or a check has shown the bug in this program, under any label."""
-        return build is not None and self.states.is_shown_in(
-            build, self.resolve(bug), self._summary(bug).failures
-        )
+    def was_seen_in(self, bug: str, build: Build | None, with_upgrades: bool = False) -> bool:
+        """Whether a failure or a check has shown the bug in this build, under any label.
+
+        A run in which an older build was upgraded to it counts only `with_upgrades`.
+        """
+        seen_in = self._summary(bug).seen_in
+        return any(build and (build.digest, each) in seen_in for each in (False, with_upgrades))
+
+    def digests_with(self, bug: str) -> list[str]:
+        return sorted(it for it, is_mixed in self._summary(bug).seen_in if not is_mixed)
+
+    def unmet_needs(self, bug: str, build: Build, began_unix_s: float, since_unix_s: float) -> str:
+        """A digest of what `BuildFacts.unmet_needs` gives for the bug, or "" if it has none."""
+        summary, asked = self._summary(bug), (build, began_unix_s, since_unix_s)
+        if asked not in summary.unmet_needs:
+            needs = self.facts.unmet_needs(summary.failures, *asked)
+            summary.unmet_needs[asked] = digest(summary.bug.bug, sorted(needs)) if needs else ""
+        return summary.unmet_needs[asked]
+
+    def groups_of(self, bug: str) -> set[str]:
+        """The kinds of violation that its failures have."""
+        return {self._members[each.job].group for each in self._summary(bug).failures}
 
     def is_best_of_a_part(self, job: str) -> bool:
         """Whether this is the best job of its bug, or would be that of a bug which is made by
@@ -414,7 +475,7 @@ class Sorter:
             summary = self._summary(bug)
             is_new = summary.bug.state != "unsorted" and bug not in told
             first = [News(bug, "new-bug")] if is_new else []
-            later = [each for each in summary.news if each.key not in self.states.told]
+            later = self._notes.unannounced(summary.bug, summary.news)
             news += [] if summary.bug.muted else first + later
         return news
 
@@ -468,6 +529,7 @@ class Sorter:
     def _recount(self, before: Failure, failure: Failure) -> None:
         """Brings a bug's summary up to date with a new count of packed failures."""
         if summary := self._summaries.get(self.resolve(self._pile_of[failure.job])):
+            summary.unmet_needs.clear()
             bug, failures, more = summary.bug, summary.failures, failure.count - before.count
             failures[bisect_left(failures, _order_of(before), key=_order_of)] = failure
             bug = replace(
@@ -499,11 +561,12 @@ class Sorter:
         if not any(
             self._pile_of[earlier.job] == pile
             and _size_of(earlier) <= _size_of(failure)
-            and self.states.adds_nothing(failure, earlier)
+            and self._adds_nothing(failure, earlier)
             for earlier in reversed(alike)
         ):
             return False
         failures.insert(position, failure)
+        summary.unmet_needs.clear()
         summary.roads.update(filter(None, [failure.shape]))
         bug = replace(
             bug,
@@ -516,10 +579,20 @@ class Sorter:
         self._summaries[bug.bug] = summary._replace(bug=bug)
         return True
 
+    def _adds_nothing(self, failure: Failure, earlier: Failure) -> bool:
+        """Whether a failure cannot change the state of a bug that has the `earlier` one.
+
+        That is so if both are of one build, and the earlier came after every check and merge.
+        Whatever fix this one could undo, the earlier has then undone already.
+        """
+        is_recent = min(earlier.submitted_unix_s, earlier.recorded_unix_s) > self._decided_unix_s
+        ran = attrgetter("build", "is_of_an_upgrade")
+        return is_recent and ran(failure) == ran(earlier) and not self.facts.of_job(failure.job)
+
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
         if bug not in self._summaries:
-            merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
+            merged = self._merged_with(bug)
             members = [
                 self._members[job] for pile in (bug, *merged) for job in self._piles.get(pile, ())
             ]
@@ -533,7 +606,7 @@ class Sorter:
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
         roads = Counter(each.shape for each in failures if each.shape)
-        noted = _noted_among(failures, self.states.noted_unix_s(bug)) or best.failure
+        noted = _noted_among(failures, self._notes.noted_unix_s(bug)) or best.failure
         is_apart = noted.shape != best.failure.shape
         merged_jobs = tuple(self._best_of_piles(members)[1:]) if merged else ()
         summary = Bug(
@@ -568,12 +641,13 @@ class Sorter:
             is_by_skipping=bug == best.group and _are_by_skipping(members),
             freeze=_freeze_of_all(members) if bug == best.group else "",
         )
-        summary, news = self.states.complete(summary, failures, self._pile_of)
+        summary, news, seen = standing_of(summary, failures, self._pile_of, self.facts, self.builds)
+        summary = self._notes.added_to(summary)
         best_of_parts = cache(lambda: set() if bug == best.group else self._best_of_parts(members))
         best_results: dict[tuple[str, str, Build | None], Failure] = {}
         for each in sorted((each for each in failures if each.shape), key=_size_of):
             best_results.setdefault((self._pile_of[each.job], each.shape or "", each.build), each)
-        return _Summary(summary, failures, news, best_of_parts, roads, best_results)
+        return _Summary(summary, failures, news, seen, best_of_parts, roads, best_results, {})
 
     def _best_of_piles(self, members: list[_Member]) -> list[str]:
         return _best_of_each(members, lambda each: self._pile_of[each.failure.job])
@@ -630,6 +704,7 @@ def _member_of(job: Job) -> _Member:
         repeat=job.repeat,
         count=int(not job.is_second_search),
         is_second_search=job.is_second_search,
+        is_of_an_upgrade=job.is_of_an_upgrade,
     )
     words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
     names = job.target, job.invariant or ""

@@ -55,7 +55,7 @@ class TeamFiles:
     async def _has(self, blob: str) -> bool:
         triage = self._coordinator.triage.of(self._team)
         await triage.refresh()
-        if any(each.blob == blob for each in triage.sorter.states.stored):
+        if any(each.blob == blob for each in triage.sorter.builds.stored):
             return True
         return self._team in await self._desk.teams_with(blob)
 

@@ -662,7 +662,8 @@ def _minimization(
     looks = looks_of(cover)
     recorded_unix_s = cover.header.started_unix_s
     is_credible = recorded_unix_s <= now_unix_s + CLOCKS_AGREE_S
-    if cover.summary.ran_only_old_build and (old := cover.header.target.old_build):
+    is_only_old = cover.summary.ran_only_old_build
+    if is_only_old and (old := cover.header.target.old_build):
         # However late it ran, that build is no newer than any fix.
         build, is_credible = build_of(old), False
     return Job(
@@ -670,6 +671,7 @@ def _minimization(
         kind="minimize",
         target=cover.header.target.filed_under[:MAX_NAME_LENGTH],
         build=build,
+        is_of_an_upgrade=bool(cover.header.target.upgrade_from) and not is_only_old,
         recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else jobs.UNDATED,
         **looks.as_fields(commission.team),
         trace=trace,

@@ -93,7 +93,6 @@ class Recheck(Struct, frozen=True):
     bug: Bug
     finding: Finding
     reason: str
-    parts: tuple[str, ...] = ()  # those of the bug's that were replayed
 
 
 class ReplayedBug(Struct, frozen=True, forbid_unknown_fields=True):
@@ -102,7 +101,7 @@ class ReplayedBug(Struct, frozen=True, forbid_unknown_fields=True):
     bug: Id
     finding: Finding | None
     reason: _Reason
-    parts: Annotated[tuple[Id, ...], Meta(max_length=5000)]
+    parts: Annotated[tuple[Id, ...], Meta(max_length=5000)]  # the `needs` that it answers
 
 
 class Origin(Struct, frozen=True, forbid_unknown_fields=True):
@@ -121,7 +120,8 @@ class CheckOutcome(Struct, frozen=True, forbid_unknown_fields=True):
 
 class DueReplay(Struct, frozen=True):
     bug: Bug
-    may_record: bool  # whether its outcome may change the bug's state
+    needs: str  # a digest of what has yet to be replayed of it
+    may_fix: bool  # whether its replays may mark it as fixed, or split it
 
 
 class DueChecks(Struct, frozen=True):
@@ -130,7 +130,8 @@ class DueChecks(Struct, frozen=True):
     bisections: list[Bug]
     left_s: float  # for the replays
     began_unix_s: float  # when the night was stored
-    is_repeated: bool  # they were asked for again, after the night's end
+    # If they were asked for again after the night's end, the time by which they must end.
+    repeated_until_unix_s: float | None = None
 
 
 class NightReport(Struct, frozen=True):
@@ -166,6 +167,7 @@ class CampaignReceipt(Struct, frozen=True):
 
 class BuildListing(Struct, frozen=True):
     builds: list[StoredBuild]
+    with_nights: list[str] = []  # the digests of those that have had a night
 
 
 class AttemptList(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """The record of a job, as the farm stores it and as clients see it."""
 
 import hashlib
+from collections.abc import Collection, Mapping
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
@@ -110,28 +111,23 @@ class NightTerms(Struct, frozen=True):
     fail_on: Literal["any", "new"] = "any"
     # The topologies that the user chose, each of which must have judged runs.
     asked: Annotated[tuple[_Name, ...], Meta(max_length=32)] = ()
-    # The known bugs that the build has, and those for which replays could not tell, with why not.
+    # The known bugs that its request says the build has, and those for which replays could not
+    # tell, with why not.
     present: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
     untold: Annotated[
         dict[_Name, Annotated[str, Meta(max_length=LONGEST_UNTOLD)]], Meta(max_length=MOST_UNTOLD)
     ] = {}
     in_doubt: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()  # those beyond that limit
-    # The `Bug.parts` of those whose replays were clean.
-    absent: Annotated[tuple[_Name, ...], Meta(max_length=5000)] = ()
     baseline: _Name = ""  # the ended night against which bugs are new, if the user has named one
     commit: _Name = ""  # of the folder that the build came from, whatever its label is
 
-    def with_replays_of(self, later: "NightTerms") -> "NightTerms":
-        """Adds what further replays have found out. That takes back nothing that was shown."""
-        present, absent = {*self.present, *later.present}, {*self.absent, *later.absent}
-        doubts = (later.untold | self.untold).items()
-        untold = [(bug, why) for bug, why in doubts if bug not in present and bug not in absent]
-        return replace(
-            self,
-            present=tuple(sorted(present)),
-            absent=tuple(sorted(absent - present)),
-            untold=dict(untold[:MOST_UNTOLD]),
-        )
+    def with_doubts(self, untold: Mapping[str, str], but_for: Collection[str] = ()) -> "NightTerms":
+        """Adds some doubts and drops others. Those that do not fit lose their reasons."""
+        doubts = dict.fromkeys(self.in_doubt, "") | self.untold | dict(untold)
+        doubts = {bug: why for bug, why in doubts.items() if bug not in but_for}
+        reasons = [(bug, why[:LONGEST_UNTOLD]) for bug, why in doubts.items() if why][:MOST_UNTOLD]
+        in_doubt = sorted(doubts.keys() - dict(reasons))
+        return replace(self, untold=dict(reasons), in_doubt=tuple(in_doubt))
 
 
 class Baseline(Struct, frozen=True):
@@ -141,7 +137,7 @@ class Baseline(Struct, frozen=True):
     bugs: tuple[str, ...]
 
 
-# No check of a night lasts longer than this, in case the build hangs.
+# A bisection, and the checks that are asked for after a night's end, last for no longer than this.
 CHECK_WITHIN_S = 1200.0
 
 
@@ -154,7 +150,7 @@ class Checks(Struct, frozen=True):
     phase: Literal["awaited", "bisecting", "over"] = "awaited"
     is_repeated: bool = False  # they were asked for again, after the night's end
     was_fixed: dict[str, bool] = {}  # for each bug that was to be replayed at that request
-    covered: tuple[str, ...] = ()  # the `Bug.parts` that have been replayed since
+    covered: tuple[str, ...] = ()  # the `DueReplay.needs` that have been answered since
     bisected: tuple[str, ...] = ()
 
 
@@ -340,6 +336,8 @@ class Job(Struct, frozen=True, kw_only=True):
     team: str = DEFAULT_TEAM
     priority: Priority = "normal"
     is_of_a_counted_run: bool = False  # it minimizes a trace that had been left unexamined
+    # Of a failure or a night: the replicas began as an older build, and were upgraded to `build`.
+    is_of_an_upgrade: bool = False
 
     def __post_init__(self) -> None:
         # No coordinator gave a verdict to a campaign that was cancelled, or of an earlier release.
@@ -419,13 +417,14 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def may_be_rejoined(self) -> bool:
         """Whether this night keeps its key, which one that has ended with no run does not."""
-        return self.is_open or bool(self.night and self.night.runs)
+        return self.is_open or bool(self.night and (self.night.runs or self.night.faulty_runs))
 
     def part(self, **fields: Any) -> "Job":
         """A record with these fields for a part of this night, with its team and its build."""
         inherited = ("target", "build", "team", "priority", "cores", "submitted_unix_s")
         usual = {name: getattr(self, name) for name in inherited}
         usual.update(part_of=self.job, submitted_by=f"night {self.job}")
+        usual.update(is_of_an_upgrade=self.is_of_an_upgrade)
         return Job(**usual | fields)
 
     def with_night(self, **changes: Any) -> "Job":

@@ -7,19 +7,23 @@ the night is created, and is stored with it. Any other bug is new, even if a bra
     Tuesday's night on v2 lists a bug         it is new
     that night is retried under another key   it has the same baseline, so the bug is new again
     Wednesday's night is on v3                the retry has reported the bug, so it is not new
+
+A bug that had been closed before the night began is news whatever the baseline has. Nothing that
+happens to a bug's state after that moment makes it any newer or older.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from winnow.farm.bugs.records import Bug
+from winnow.farm.bugs.records import Bug, BugState
 from winnow.farm.model.jobs import Baseline, Job
 from winnow.trace.errors import BadInputError
 
 
 def baseline_for(night: Job, earlier: Sequence[Job], named: str, bugs: Sequence[Bug]) -> Baseline:
-    """`earlier` has the other nights, the newest first, and `bugs` is the list as it is now.
+    """`earlier` has its team's other nights, the newest first, and `bugs` is the list as it is now.
 
     `named` is the id, or the start of the id, of the night that the user has asked for.
     """
@@ -35,34 +39,36 @@ def baseline_for(night: Job, earlier: Sequence[Job], named: str, bugs: Sequence[
         if _may_be_one_version(other, night):
             return baseline_of(other, bugs)
     # A night that is still open, or was cut short, has told nobody of its bugs.
-    if done := [each for each in own if each.state == "done"]:
-        return _left_by(max(done, key=lambda each: each.ended_unix_s or 0), bugs)
-    return baseline_of([night, *own][-1], bugs)
+    done = sorted((it for it in earlier if it.state == "done"), key=lambda it: it.ended_unix_s or 0)
+    last = {each.project: each for each in done}
+    if night.project in last:
+        return _left_by(last[night.project], bugs)
+    # The controller may have had another name. The bugs of other controllers do no harm here.
+    left = [_left_by(each, bugs) for each in last.values()]
+    reported = sorted({bug for each in left for bug in each.bugs})
+    return Baseline(max((each.unix_s for each in left), default=0.0), tuple(reported))
 
 
 def baseline_of(night: Job, bugs: Sequence[Bug]) -> Baseline:
-    """A project's first night, and one of an earlier release, takes all that was listed before."""
+    """A night of an earlier release has none stored, and takes all that was listed before it."""
     assert night.night is not None
     return night.night.baseline or Baseline(night.submitted_unix_s, ids_of(bugs))
 
 
-def as_news(bugs: Sequence[Bug], baseline: Baseline) -> list[Bug]:
-    """Calls each open bug `new` if the baseline lacks it, and otherwise `ongoing`.
-
-    A fix that never reached the current build changes nothing for a night.
-    """
+def as_news(bugs: Sequence[Bug], baseline: Baseline, began_unix_s: float) -> list[Bug]:
+    """Gives each bug the state that it has for a night which began at that time."""
     known = {*baseline.bugs}
 
-    def judged(bug: Bug) -> Bug:
-        if bug.state in ("unsorted", "muted") or bug.was_closed:
-            return bug
+    def state_of(bug: Bug) -> BugState:
+        if bug.muted:
+            return "muted"
+        if bug.state == "unsorted" or (bug.closed_unix_s or math.inf) <= began_unix_s:
+            return "new" if bug.state == "ongoing" else bug.state
         listed_unix_s = max(bug.listed_unix_s or bug.first_unix_s, bug.split_unix_s or 0)
         is_known = not known.isdisjoint((bug.bug, *bug.merged, *bug.split_from))
-        if is_known and listed_unix_s <= baseline.unix_s:
-            return replace(bug, state="ongoing")
-        return replace(bug, state="new") if bug.state == "ongoing" else bug
+        return "ongoing" if is_known and listed_unix_s <= baseline.unix_s else "new"
 
-    return [*map(judged, bugs)]
+    return [replace(bug, state=state_of(bug)) for bug in bugs]
 
 
 def ids_of(bugs: Iterable[Bug]) -> tuple[str, ...]:
@@ -71,20 +77,21 @@ def ids_of(bugs: Iterable[Bug]) -> tuple[str, ...]:
 
 
 def _left_by(night: Job, bugs: Sequence[Bug]) -> Baseline:
-    """Its own baseline and the bugs that it has reported, but for those that are closed by now."""
+    """Its own baseline, and the bugs that it has reported."""
     assert night.night is not None
     reported = ids_of(bugs) if night.night.bugs is None else night.night.bugs
     known = {*baseline_of(night, bugs).bugs, *reported}
-    closed = ids_of(bug for bug in bugs if bug.is_closed)
-    return Baseline(night.ended_unix_s or 0.0, tuple(sorted(known.difference(closed))))
+    return Baseline(night.ended_unix_s or 0.0, tuple(sorted(known)))
 
 
 def _may_be_one_version(one: Job, other: Job) -> bool:
-    """A version that is built again may get another digest. So only another label or another commit
-    shows that a night is no retry.
+    """A retry may build its version again, and get another digest. It still has the same commit, or
+    the same number in its label. A label such as "main", or none, says nothing.
     """
     if one.build is None or other.build is None:
         return False
-    commits = {each.night.terms.commit for each in (one, other) if each.night} - {""}
-    is_named_alike = one.build.label == other.build.label and len(commits) < 2
-    return is_named_alike or one.build.digest == other.build.digest
+    commits = {each.night.terms.commit for each in (one, other) if each.night}
+    is_numbered = any(map(str.isdigit, one.build.label))
+    is_same_source = len(commits - {""}) < 2 and (is_numbered or "" not in commits)
+    is_built_again = is_same_source and one.build.label == other.build.label
+    return is_built_again or one.build.digest == other.build.digest

@@ -25,11 +25,19 @@ def name_of_book(night_id: str) -> str:
     return f"the book of {night_id}"
 
 
-async def book_of(job: Job, blobs: Blobs) -> Book:
+async def book_of(job: Job, blobs: Blobs, catalog: Catalog) -> Book:
+    """A night deletes its earlier books, so if this record is out of date it gives a later one."""
     assert job.night is not None
     try:
         return await asyncio.to_thread(unpack, await blobs.get(job.night.book), Book)
     except (NoSuchBlobError, DamagedError, BadInputError) as error:
+        await catalog.refresh()
+        if (
+            (latest := catalog.get(job.job))
+            and latest.night
+            and latest.night.book != job.night.book
+        ):
+            return await book_of(latest, blobs, catalog)
         logger.warning("a night's totals are lost, and start again from zero: %s", error)
         return Book.opened(list(job.night.plans), asked=len(job.night.terms.asked) or 1)
 

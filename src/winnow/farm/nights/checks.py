@@ -1,7 +1,8 @@
 """Keeps the account of a night's *checks*: its replays of known bugs, and its bisections.
 
 A process beside the night's coordinator makes them (checker.py), and reports each outcome here. The
-night's record gets what the verdict rests on, and which checks are done. The reasons, which are
+facts go to the list of bugs, and the night's record gets its doubts and which checks are done.
+ The reasons, which are
 long and only for people, go to a log of their own first. So a crash between the two writes only
 has that check made again, from the replays' jobs that are there already.
 """
@@ -46,36 +47,29 @@ class CheckAccounts:
         was_fixed = {each.bug.bug: each.bug.state == "fixed" for each in due}
         return night.with_night(checks=replace(checks, was_fixed=was_fixed))
 
-    def with_split_bugs_due(self, night: Job) -> Job:
-        """The part of a bug that failed may have left it since, so it is replayed again."""
-        assert night.night is not None and night.checks is not None
-        states, since_unix_s = self._triage.of(night.team).sorter.states, night.submitted_unix_s
-        split = {it for it in night.night.terms.present if states.was_split_since(it, since_unix_s)}
-        covered = tuple(each for each in night.checks.covered if each not in split)
-        return night.with_checks(covered=covered)
-
     def due(self, night: Job) -> DueChecks:
         if night.checks is None or night.build is None:
             raise NotFoundError(f"job {night.job} is not a night that replays known bugs")
+        checks = night.checks
         return DueChecks(
-            StoredBuild(night.target, night.build, night.checks.build),
+            StoredBuild(night.target, night.build, checks.build),
             self.due_replays(night),
             self.due_bisections(night),
-            night.checks.until_unix_s - self._ledger.unix_s(),
+            checks.until_unix_s - self._ledger.unix_s(),
             night.submitted_unix_s,
-            night.checks.is_repeated,
+            checks.until_unix_s if checks.is_repeated else None,
         )
 
     def due_replays(self, night: Job) -> list[DueReplay]:
         def nights() -> Iterator[Job]:
             yield from (each for each in self._catalog.nights() if each.team == night.team)
 
-        return due_replays(night, self._bugs_of(night), nights())
+        return due_replays(night, self._triage.of(night.team).sorter, nights())
 
     def due_bisections(self, night: Job) -> list[Bug]:
         """They wait while the night searches for new bugs, which need the workers more."""
         sorter = self._triage.of(night.team).sorter
-        new = to_bisect(night, self._bugs_of(night), sorter.states.stored)
+        new = to_bisect(night, self._bugs_of(night), sorter.builds.stored)
         searches = (it for it in self._catalog.held.values() if it.part_of == night.job)
         if not new or (night.is_open and any(it.lane == "front" for it in searches)):
             return []
@@ -115,7 +109,7 @@ class CheckAccounts:
             with suppress(NotFoundError):
                 if each.finding:
                     bug = triage.bug(each.bug)
-                    rechecks.append(Recheck(bug, each.finding, each.reason, each.parts))
+                    rechecks.append(Recheck(bug, each.finding, each.reason))
         return rechecks, [*origins.values()]
 
 

@@ -51,7 +51,7 @@ from winnow.farm.model.teams import USUAL_COMMISSION, Commission
 from winnow.farm.nights.baseline import baseline_for, ids_of
 from winnow.farm.nights.books import Draft, book_of, name_of_book
 from winnow.farm.nights.checks import CheckAccounts
-from winnow.farm.nights.due_checks import as_of_the_request, terms_of
+from winnow.farm.nights.due_checks import as_of_the_request
 from winnow.farm.nights.ending import LAST_CALL_S, last_moment_of, with_time_to_make_up
 from winnow.farm.nights.report import report_on, undecided_bugs
 from winnow.farm.records.catalog import Catalog
@@ -279,13 +279,15 @@ class Nights:
             build=await asyncio.to_thread(build_of, target),
             group=NIGHTS,
             cores=target.cores,
+            is_of_an_upgrade=bool(target.upgrade_from),
             night=night,
             team=commission.team,
             submitted_by=by,
             submitted_unix_s=now_unix_s,
         )
         bugs = self._triage.of(job.team).sorter.bugs(0.0)
-        baseline = baseline_for(job, [*self._catalog.nights()], wanted.terms.baseline, bugs)
+        others = [each for each in self._catalog.nights() if each.team == job.team]
+        baseline = baseline_for(job, others, wanted.terms.baseline, bugs)
         async with claiming or nullcontext():
             if to_check:
                 await self._triage.of(job.team).note_build(to_check, True, f"night {job_id}", by)
@@ -294,13 +296,13 @@ class Nights:
             return _if_it_is(wanted, plans, await self._catalog.create(job))
 
     async def _rejoin(self, job: Job, terms: NightTerms, to_check: StoredBuild | None) -> Job:
-        """An ended night is judged anew, once the bugs that are known by now have been replayed."""
+        """An ended night is judged anew, once the bugs that are known by now have been replayed on
+        its build. That changes no bug's state, and does not make its build the current one.
+        """
 
         def ask_again(latest: Job) -> Job:
-            if to_check is None:
+            if to_check is None or (latest.checks and not latest.is_settled):
                 return latest
-            if latest.checks and not latest.is_settled:
-                return self.checks.with_split_bugs_due(latest)
             asked = self.checks.asked_for(latest, to_check.blob, is_repeated=True)
             return asked if asked.is_open or self.checks.due_replays(asked) else latest
 
@@ -311,29 +313,36 @@ class Nights:
         """Saves the outcome of one of a night's checks, unless it comes too late to count."""
         if job.checks is None:
             raise NotFoundError(f"job {job.job} is not a night that replays known bugs")
-        is_awaited = outcome.replayed and not job.is_settled
-        found = is_awaited and outcome.replayed and as_of_the_request(outcome.replayed, job.checks)
+        found, bug = None, None
+        if outcome.replayed and not job.is_settled:
+            bug = self._triage.of(job.team).bug(outcome.replayed.bug)
+            found = as_of_the_request(outcome.replayed, job.checks, bug)
 
         def change(latest: Job) -> Job:
-            checks = latest.checks
-            assert checks is not None and latest.night is not None
+            checks, night = latest.checks, latest.night
+            assert checks is not None and night is not None
             if outcome.origin:
                 bisected = {*checks.bisected, outcome.origin.bug}
                 latest = latest.with_checks(bisected=tuple(sorted(bisected)))
-            if not found or latest.is_settled:
+            if not (found and bug) or latest.is_settled:
                 return latest
             covered = tuple(sorted({*checks.covered, found.bug, *found.parts}))
-            return self._with_terms(latest.with_checks(covered=covered), terms_of(found))
+            if found.finding == "inconclusive":
+                terms = night.terms.with_doubts({found.bug: found.reason})
+            else:  # a bug that it has been merged into since was not replayed
+                settled = (bug.bug, *bug.merged) if bug.bug == found.bug else (found.bug,)
+                terms = night.terms.with_doubts({}, but_for=settled)
+            return latest.with_checks(covered=covered).with_night(terms=terms)
 
         if found or outcome.origin:
-            await self.checks.log(job, CheckOutcome(found or None, outcome.origin))
+            await self.checks.log(job, CheckOutcome(found, outcome.origin))
         return await self._catalog.update(job.job, change)
 
     async def report(self, job: Job) -> NightReport:
         """What a night of fuzzing has tried and found so far. Call `Triage.refresh` first."""
         if job.night is None:
             raise NotFoundError(f"job {job.job} is not a night")
-        book = await book_of(job, self._storage.blobs)
+        book = await book_of(job, self._storage.blobs, self._catalog)
         return await self._report(job, book)
 
     async def _report(self, job: Job, book: Book) -> NightReport:
@@ -354,7 +363,7 @@ class Nights:
             assert job.night is not None
             book = Book.opened(list(job.night.plans))
             with suppress(StoreError):  # its totals may be out of reach, and it cannot pass anyway
-                book = await book_of(job, self._storage.blobs)
+                book = await book_of(job, self._storage.blobs, self._catalog)
             if job.is_open:
                 ended = job.cancelled(by, self._storage.ledger.unix_s())
                 ended = await self._with_verdict(ended, book)
@@ -362,32 +371,23 @@ class Nights:
         return job
 
     def _with_terms(self, job: Job, told: NightTerms) -> Job:
-        """Accounts for each open bug of the night's project, by what has been told of its
-        replays and what the farm knows of the build. Later changes to the list cannot hide these.
-        """
+        """Adds what a request says of the build's bugs. That takes back nothing that was said."""
         assert job.night is not None
-        sorter = self._triage.of(job.team).sorter
-        bugs = [bug for bug in sorter.bugs(0.0) if bug.state != "unsorted"]
-        seen = (bug.bug for bug in bugs if sorter.was_seen_in(bug.bug, job.build))
-        # What had failed may have left its bug since, and is then accounted for under another id.
-        split = {
-            it for it in told.absent if sorter.states.was_split_since(it, job.submitted_unix_s)
-        }
-        terms = replace(job.night.terms, present=tuple({*job.night.terms.present} - split))
-        terms = terms.with_replays_of(replace(told, present=(*told.present, *seen)))
-        # The record has room for only so many reasons, and each doubt must still count.
-        forgotten = {*job.night.terms.untold, *told.untold, *terms.in_doubt}
-        forgotten -= {*terms.untold, *terms.present, *terms.absent}
-        terms = replace(terms, in_doubt=tuple(sorted(forgotten)))
+        present = tuple(sorted({*job.night.terms.present, *told.present}))
+        terms = replace(job.night.terms.with_doubts(told.untold), present=present)
         return self._with_undecided(job.with_night(terms=terms))
 
     def _with_undecided(self, job: Job) -> Job:
+        """Notes the bugs of which nothing is known on its build, so that a verdict which is given
+        again for a late failure is not held up by bugs that were listed after the night.
+        """
         assert job.night is not None
-        terms, sorter = job.night.terms, self._triage.of(job.team).sorter
-        unreplayed = (each.bug for each in self.checks.due_replays(job) if not job.is_open)
-        owed = (bug.bug for bug in unreplayed if not {*terms.absent}.issuperset(bug.parts))
-        undecided = {*undecided_bugs(job, sorter), *owed, *terms.in_doubt}
-        return job.with_night(undecided=tuple(sorted(undecided)))
+        if job.is_open:
+            return job
+        due = (each.bug for each in self.checks.due_replays(job))
+        of_other_names = (bug.bug for bug in due if not bug.is_of(job.target))
+        undecided = {*undecided_bugs(job, self._triage.of(job.team).sorter), *of_other_names}
+        return job.with_night(undecided=tuple(sorted({*undecided, *job.night.terms.in_doubt})))
 
     def _with_checks_given_up(self, job: Job) -> Job:
         """No verdict waits for bisections, so those go on for a while after the night's end."""
@@ -629,7 +629,7 @@ class Nights:
     def _may_be_sorting_muted(self, job: Job) -> bool:
         groups = {each.group for each in self._open_in(job.job, "minimize")}
         bugs = self._triage.of(job.team).sorter.bugs(0.0) if groups else []
-        return any(bug.state == "muted" and bug.group in groups for bug in bugs)
+        return any(bug.muted and bug.group in groups for bug in bugs)
 
     def _open_in(self, night_id: str, kind: str) -> list[Job]:
         return [job for job in self._open_parts.get(night_id, {}).values() if job.kind == kind]
@@ -639,7 +639,7 @@ class Nights:
         assert night is not None
         if job.job not in self._drafts or self._drafts[job.job].blob != night.book:
             blobs = self._storage.blobs
-            self._drafts[job.job] = Draft(job, await book_of(job, blobs), blobs)
+            self._drafts[job.job] = Draft(job, await book_of(job, blobs, self._catalog), blobs)
         draft = self._drafts[job.job]
         while self._catalog.get(job_id_for(f"shift\n{job.job}", draft.campaigns)):
             draft.campaigns += 1

@@ -8,12 +8,12 @@ from functools import cache
 from msgspec.structs import replace
 
 from winnow.diagnosis.record import difference
-from winnow.farm.bugs.records import Bug
+from winnow.farm.bugs.records import Bug, Failure
 from winnow.farm.bugs.service import Triage
 from winnow.farm.bugs.sorting import Sorter
 from winnow.farm.intake.shapes import NightReport
 from winnow.farm.model.blame import weighed
-from winnow.farm.model.jobs import Job, LeaseAccount
+from winnow.farm.model.jobs import Job, LeaseAccount, group_within
 from winnow.farm.nights.baseline import as_news, baseline_of
 from winnow.farm.nights.complaints import SLACK_S
 from winnow.farm.nights.verdict import judge_night
@@ -42,12 +42,13 @@ def report_on(
     searches = [*filter(None, map(catalog.get, sorter.searched_among(found)))]
     found |= {it.job: 0 for it in searches if it.rules_out}
     found |= {it.like.job: it.count - it.listed for it in triage.packed.classes_of(job.job)}
+    listed = sorter.bugs(job.submitted_unix_s)
+    found = dict.fromkeys(_earlier_failures_of(job, listed, sorter), 0) | found
     times = Counter[str]()
     for failure, count in found.items():
         if bug_id := sorter.bug_of(failure):
             times[bug_id] += count
-    listed = sorter.bugs(job.submitted_unix_s)
-    known = as_news(listed, baseline_of(job, listed))
+    known = as_news(listed, baseline_of(job, listed), job.submitted_unix_s)
     runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
     account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
     outcomes = _outcomes_of(account, coverage, tally)
@@ -108,12 +109,46 @@ def report_on(
     bugs = [
         (bug, runs)
         for bug, runs in report.bugs
-        if bug.state != "unsorted" or not runs or bug.bug in unexcused
+        if bug.state != "unsorted" or bug.bug not in times or bug.bug in unexcused
         if not sorter.is_muted_elsewhere(bug)
     ]
     muted_by_looks = sum(found[each] for each in by_looks)
-    verdict = judge_night(replace(report, bugs=bugs), known, unmuted, muted_by_looks)
+    doubts = [*unmuted, *_unexplained_in(job, [bug for bug, _ in report.bugs], sorter)]
+    verdict = judge_night(replace(report, bugs=bugs), known, doubts, muted_by_looks)
     return replace(report, verdict=verdict)
+
+
+def _earlier_failures_of(night: Job, bugs: Sequence[Bug], sorter: Sorter) -> Iterator[str]:
+    """The failures with no result that its build has had outside the night, unless their machines
+    may be to blame. No replay stands for these, so a retry that missed them would otherwise pass.
+    """
+    ended_unix_s = (night.verdict and night.ended_unix_s) or math.inf
+    digest = night.build.digest if night.build else None
+
+    def is_of_its_build(failure: Failure) -> bool:
+        hits = (it.told for it in sorter.facts.of_job(failure.job) if not it.is_clean)
+        is_recorded = failure.build is not None and failure.build.digest == digest
+        is_recorded &= night.is_of_an_upgrade or not failure.is_of_an_upgrade
+        is_recorded &= not (failure.freeze or failure.is_by_skipping)
+        return is_recorded or any(each.digest == digest for each in hits)
+
+    for bug in bugs:
+        if bug.state == "unsorted" and sorter.was_seen_in(bug.bug, night.build, with_upgrades=True):
+            failures = filter(is_of_its_build, sorter.failures(bug.bug))
+            yield from (each.job for each in failures if each.submitted_unix_s <= ended_unix_s)
+
+
+def _unexplained_in(night: Job, bugs: Sequence[Bug], sorter: Sorter) -> Iterator[str]:
+    """Says which violations replays have met in its build, and none of these bugs can account for.
+
+    Neither the mute of the bug that was replayed nor the baseline covers such a one.
+    """
+    met = sorter.facts.met_in(night.build) if night.build else []
+    groups = {group for bug in bugs if met for group in sorter.groups_of(bug.bug)}
+    for violation in met:
+        if groups.isdisjoint(own := {group_within(night.team, it) for it in violation.groups}):
+            groups |= own
+            yield f"A replay of a known bug has met another violation: {violation.words}"
 
 
 def _beyond_mutes(
@@ -145,18 +180,18 @@ def _beyond_mutes(
 
 
 def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
-    """The bugs of a night's project that have been open since it began, or have grown since their
-    replays, and of which nothing has shown whether its build has them.
+    """The bugs of a night's project that were not seen in its build, and have a failure which is
+    not known to be clean there. A night that makes no replays trusts the fixes from before it.
     """
-    assert night.night is not None
-    present, absent = {*map(sorter.resolve, night.night.terms.present)}, {*night.night.terms.absent}
+    build, began_unix_s = night.build, night.submitted_unix_s
 
     def is_undecided(bug: Bug) -> bool:
-        was_open = bug.state != "fixed" or (bug.fixed_unix_s or 0) > night.submitted_unix_s
-        is_ours = bug.state != "unsorted" and bug.is_of(night.target)
-        is_due = is_ours and (was_open or bug.bug in absent)
-        is_told = bug.bug in present or absent.issuperset(bug.parts)
-        return is_due and not is_told and not sorter.was_seen_in(bug.bug, night.build)
+        is_trusted = bug.state == "fixed" and (bug.fixed_unix_s or 0) <= began_unix_s
+        if bug.state == "unsorted" or not bug.is_of(night.target):
+            return False
+        if (is_trusted and not night.checks) or sorter.was_seen_in(bug.bug, build):
+            return False
+        return build is None or bool(sorter.unmet_needs(bug.bug, build, began_unix_s, 0.0))
 
     undecided = filter(is_undecided, sorter.bugs(0.0))
     return tuple(sorted(it for bug in undecided for it in (bug.bug, *bug.merged)))
@@ -165,14 +200,19 @@ def undecided_bugs(night: Job, sorter: Sorter) -> tuple[str, ...]:
 def _bugs_of(night: Job, known: Sequence[Bug], times: Counter[str], sorter: Sorter) -> list[Bug]:
     """The bugs that fuzzing found, and then the others that the build is known to have. Fuzzing
     mostly misses those, since it steers round known bugs.
+
+    A night that has its verdict shows those that were known when that was given.
     """
     assert night.night is not None
-    named = (*night.night.terms.present, *(night.verdict.alarms if night.verdict else ()))
-    present, ended_unix_s = {*times, *map(sorter.resolve, named)}, night.ended_unix_s or math.inf
+    named = night.night.terms.present
+    if night.verdict:
+        named += (*night.verdict.alarms, *(night.night.bugs or ()))
+    present = {*times, *map(sorter.resolve, named)}
+    ended_unix_s = (night.verdict and night.ended_unix_s) or math.inf
 
     def is_known_in_it(bug: Bug) -> bool:
         is_listed = bug.state != "unsorted" and (bug.listed_unix_s or 0) <= ended_unix_s
-        return is_listed and sorter.was_seen_in(bug.bug, night.build)
+        return is_listed and sorter.was_seen_in(bug.bug, night.build, night.is_of_an_upgrade)
 
     bugs = [bug for bug in known if bug.bug in present or is_known_in_it(bug)]
     return sorted(bugs, key=lambda bug: bug.bug not in times)

@@ -21,11 +21,11 @@ _MOST_COMPLAINTS = 30  # a verdict must fit in its job's record
 def judge_night(
     report: NightReport,
     known: Sequence[Bug] = (),
-    unmuted: Sequence[str] = (),
+    gaps: Sequence[str] = (),
     muted_by_looks: int = 0,
 ) -> JobVerdict:
-    """The verdict on a night that has ended. `known` has every bug of the farm, and `unmuted` says
-    which failures of muted bugs may be of others. So many of the night's failures are
+    """The verdict on a night that has ended. `known` has every bug of the farm, and `gaps` says
+    which of its violations may be of bugs that are not listed. So many of the night's failures are
     `muted_by_looks`, since they have no result of their own.
     """
     terms = report.terms
@@ -38,7 +38,7 @@ def judge_night(
     doubts = {bug.bug: _doubt_about(bug) or _wait_for(bug, report, known) for bug in failing}
     alarms = tuple(bug for bug, doubt in doubts.items() if not doubt)
     complaints = [*complaints_about(report, terms.asked), *filter(None, doubts.values())]
-    complaints += unmuted
+    complaints += gaps
     undecided = report.job.night.undecided if report.job.night else ()
     untold = dict.fromkeys(undecided, "it was not replayed") | terms.untold
     present = {bug.bug for bug, _ in report.bugs}
@@ -66,18 +66,17 @@ def judge_night(
 def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
     """Whether a bug that tonight's build has keeps the night from passing.
 
-    With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
-    state `new` must mean that the night's baseline lacks it.
+    With `only_news`, it must be new or have come back. `bug` and all the `known` bugs must have
+    the states that they have for this night (`baseline.as_news`).
     """
-    if bug.muted or bug.state == "muted":
+    if bug.state == "muted":
         return False
     if bug.state == "unsorted" and only_news:
         # A failure with no result may be any bug. It counts as new if no old bug looks like it.
         old = ("ongoing", "muted")
         is_like_old = any(each.group == bug.group and each.state in old for each in known)
         return bug.is_by_skipping or not is_like_old
-    # A bug may be fixed in another build, such as a branch, and is then still news in this one.
-    return not only_news or bug.state in ("new", "came-back", "fixed")
+    return not only_news or bug.state != "ongoing"
 
 
 def _is_unheard_of(bug: Bug, report: NightReport) -> bool:
@@ -132,7 +131,7 @@ def _bugs_found(report: NightReport, alarms: Sequence[str], muted_by_looks: int)
     states = Counter(bug.state for bug, _ in report.bugs if bug.state != "unsorted")
     news = f"{states['new']:,} new"
     news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
-    news += f" and {states['fixed']:,} fixed only in another build" if states["fixed"] else ""
+    news += f" and {states['fixed']:,} closed, but met again" if states["fixed"] else ""
     unsorted = (times for bug, times in report.bugs if bug.state == "unsorted" if bug.bug in alarms)
     if failures := sum(max(times, 1) for times in unsorted):  # a second search counts no run
         news += f"; and {counted(failures, 'failure')} with no result yet, which may be new"

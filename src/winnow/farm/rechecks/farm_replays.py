@@ -15,17 +15,19 @@ from msgspec.structs import replace
 from winnow.farm.bugs.records import (
     MAX_REPLAYS_IN_A_JOB,
     MAX_TRACES_IN_A_JOB,
+    MetViolation,
     ReplayRequest,
     StoredBuild,
 )
 from winnow.farm.client import Client, FarmError, TokenError
-from winnow.farm.model.jobs import Job
+from winnow.farm.model.jobs import Job, group_of
 from winnow.farm.model.pools import voice_of
 from winnow.farm.records.history import AttemptRow
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import under_each_judge, worst_of
 from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, VariedTrace
+from winnow.fixes.upgrading import with_needless_upgrades_undone
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
@@ -33,7 +35,9 @@ from winnow.trace.outcome import Reason
 from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.slim import files_named_by
 from winnow.trace.targets.build import Build, build_of, decode_build
+from winnow.trace.targets.projects import is_one_project
 from winnow.trace.targets.target import Target
+from winnow.trace.violation import Violation
 
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 0.5  # after a look at a job that is still open
 _REQUESTS_AT_ONCE = 16  # each write waits for the stores' disks, and a check makes hundreds
@@ -88,6 +92,9 @@ class FarmReplays:
         self._sending_files = threading.Lock()
         self._cores = 1  # the same for every build, so that they are compared alike
         self._asked: Counter[ReplayRequest] = Counter()
+        # The other violations that its replays have met in the builds that were checked, by group.
+        self.met: dict[str, MetViolation] = {}
+        self._job_of: dict[str, str] = {}  # by the run id of each replay that met a violation
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         builds = {id(each.build): each.build for each in orders}
@@ -104,7 +111,26 @@ class FarmReplays:
         varied = {self._blobs[it.trace] for it in orders if _is_a_variation_of_a_result(it.trace)}
         made = self._run_jobs(_with_variations_together(requests, varied))
         answers = {replace(request, times=1): attempts for request, attempts in made.items()}
-        return [answers[each].pop(0) for each in wanted]
+        attempts = [answers[each].pop(0) for each in wanted]
+        for order, attempt in zip(orders, attempts, strict=True):
+            if order.build and not order.is_control and _others_in(attempt):
+                self._note_met(attempt, order.trace.cover.header.target, order.build)
+        return attempts
+
+    def _note_met(self, attempt: Attempt, recorded: Target, build: Target) -> None:
+        """In an upgrade the fault may be the old build's, and another controller's trace may hold
+        inputs that are unfair to this one.
+        """
+        if recorded.upgrade_from or not is_one_project(recorded, build):
+            return
+        for violation in (it for it in _others_in(attempt) if it.invariant in build.check.names):
+            groups = tuple(group_of(each.filed_under, violation) for each in (build, recorded))
+            if groups[0] not in self.met:
+                rows = self._client.history(self._job_of[attempt.run_id]).attempts
+                log = next((row.log for row in rows if row.run_id == attempt.run_id), None)
+                words = f"{violation.invariant}: {violation.witnesses[0].text[:500].rstrip('.')}."
+                words += f" `winnow submit {log}` lists it as a bug." if log else ""
+                self.met[groups[0]] = MetViolation(groups, words)
 
     def still_failing(self, blobs: Mapping[str, str], build: Target, times: int) -> Leftovers:
         """Replays each trace `times` times on `build`, and again if most of those had no verdict.
@@ -137,8 +163,8 @@ class FarmReplays:
                             self._ended(jobs[name, each]), ReplayRequest(blobs[name], times, each)
                         )
                     ]
-                    attempts = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
-                    outcomes[name].update(self._outcome_of(it, blobs[name]) for it in attempts)
+                    worst = (worst_of(each, None)[1] for each in zip(*runs, strict=True))
+                    outcomes[name].update(self._outcome_of(it, blobs[name], build) for it in worst)
             if time.monotonic() > self.deadline_s:
                 break
             waiting = [*filter(is_unjudged, waiting)]
@@ -148,7 +174,26 @@ class FarmReplays:
         unjudged = [*filter(is_unjudged, blobs)]
         unclean = {name for name in blobs if not outcomes[name]["missed"]}
         cut_short = sorted(unclean.difference(failing, unjudged, unreplayable))
-        return Leftovers(failing, [*unjudged, *cut_short], sorted(unreplayable), cut_short)
+        left = Leftovers(failing, [*unjudged, *cut_short], sorted(unreplayable), cut_short)
+        return self._without_the_old_builds_own(left, blobs, build, times)
+
+    def _without_the_old_builds_own(
+        self, left: Leftovers, blobs: Mapping[str, str], build: Target, times: int
+    ) -> Leftovers:
+        """The replicas of an upgrade begin as the old build, and may fail by its own bug. Such a
+        trace is replayed again with restarts for its upgrades, so that only `build` runs.
+        """
+        unmixed: dict[str, str] = {}
+        for name in left.failing:
+            with suppress(BadInputError):  # the retention has just deleted it
+                trace = FailingTrace(name, self._client.fetch(blobs[name]), blobs[name])
+                copy = with_needless_upgrades_undone(trace, self, _TRIES_FOR_A_VERDICT)
+                unmixed |= {} if copy is trace else {name: self._send(copy)}
+        if not unmixed:
+            return left
+        left = left._replace(failing=[name for name in left.failing if name not in unmixed])
+        again = self.still_failing(unmixed, build, times)
+        return Leftovers(*([*one, *other] for one, other in zip(left, again, strict=True)))
 
     def _under_each_judge(self, blobs: Mapping[str, str], build: Target) -> list[Target]:
         """The traces may be thousands, so the oldest that can be replayed stands for them all."""
@@ -158,20 +203,22 @@ class FarmReplays:
                 return under_each_judge(recorded, build)
         return [build]
 
-    def _outcome_of(self, attempt: Attempt, blob: str) -> str:
+    def _outcome_of(self, attempt: Attempt, blob: str, build: Target) -> str:
         """Another violation that ends a replay where the recorded one came may be the same bug in a
         new guise. One that comes earlier is taken for another bug, since a long run passes many.
         """
         seen = attempt.violation
         if attempt.cause is Reason.UNFIT_JUDGE or attempt.is_unconfirmed:
             return "doubted"
-        has_ended_early = attempt.outcome == "missed" and seen and not attempt.is_played_out
-        if not (has_ended_early or attempt.doubted_violation):
+        if not (_others_in(attempt) or attempt.doubted_violation):
             return attempt.outcome
         try:
-            recorded = FailingTrace(blob, self._client.fetch(blob)).violation
+            trace = FailingTrace(blob, self._client.fetch(blob))
         except BadInputError:  # the retention has just deleted it
             return "inconclusive"
+        self._note_met(attempt, trace.cover.header.target, build)
+        recorded = trace.violation
+        has_ended_early = attempt.outcome == "missed" and not attempt.is_played_out
         if seen is None or not has_ended_early:
             return "doubted" if is_doubted_hit(attempt, recorded) else attempt.outcome
         if has_only_other_causes(recorded, seen):
@@ -249,6 +296,7 @@ class FarmReplays:
             made = self._client.attempts_with_traces(job.job)
         else:
             made = [(request.trace, each) for each in self._client.attempts(job.job)]
+        self._job_of |= {each.run_id: job.job for _, each in made if _others_in(each)}
         for alone in _one_by_one(request):
             attempts = [each for trace, each in made if trace == alone.trace][: alone.times]
             missing = [_not_made(f"job {job.job} ended: {job.reason}")] * (
@@ -332,6 +380,12 @@ class FarmReplays:
                 waiting.insert(len(waiting) if job.state == "running" else 0, (key, job))
                 time.sleep(pause_s)
                 pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+
+def _others_in(attempt: Attempt) -> tuple[Violation, ...]:
+    """The violations that a replay has met besides the one that it looked for."""
+    last = attempt.violation if attempt.outcome == "missed" else None
+    return (last,) if last else attempt.on_the_way
 
 
 def _is_a_variation_of_a_result(trace: Replayable) -> bool:

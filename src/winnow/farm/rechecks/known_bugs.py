@@ -6,8 +6,8 @@
     fixed             still there                    it has come back
     fixed             fixed                          it is closed, if only another build had passed
 
-Failures that have joined a fixed bug since its last check are replayed too, once. So are the
-unsorted duplicates whose replays that check owes (leftovers.py).
+Each check is recorded with the failures that it has replayed, and with any other violation that it
+has met. The night's verdict is worked out from those facts.
 
 The farm says which checks are due (nights/due_checks.py). Every job has an idempotency key that is
 made from the night's id, so whoever carries on finds the replays that were made already.
@@ -15,22 +15,22 @@ made from the night's id, so whoever carries on finds the replays that were made
 
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from winnow.farm.bugs.records import Bug, BugDetail, FixCheck, StoredBuild
+from winnow.farm.bugs.records import MAX_MET_VIOLATIONS, Bug, CheckRequest, StoredBuild
 from winnow.farm.client import Client, FarmError, TokenError
 from winnow.farm.intake.shapes import (
     LONGEST_REASON,
     CheckOutcome,
     DueChecks,
     DueReplay,
+    Finding,
     Origin,
-    Recheck,
     ReplayedBug,
 )
 from winnow.farm.model.jobs import CHECK_WITHIN_S
@@ -38,7 +38,6 @@ from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, tra
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import (
     NotFixedError,
-    cleared_among,
     is_gone_by_its_own_road,
     set_a_fixed_look_alike_apart,
     sort_leftovers,
@@ -67,7 +66,20 @@ LOOK_EVERY_S = 2.0  # for checks that have fallen due
 _LOOKED_BEHIND = 5
 _QUICK_REPLAYS = 5
 
+# What a verdict is called, for a bug that was open and for one that was fixed.
+_FINDINGS: dict[Verdict, tuple[Finding, Finding]] = {
+    "fixed": ("gone", "still-fixed"),
+    "still-there": ("still-there", "back"),
+    "inconclusive": ("inconclusive", "inconclusive"),
+}
+
 Answer = TypeVar("Answer")
+
+
+class _Found(NamedTuple):
+    verdict: Verdict
+    reason: str
+    jobs: Sequence[str] = ()  # whose failures were clean, or else were reproduced
 
 
 def make_checks(client: Client, night: str) -> None:
@@ -83,10 +95,9 @@ def make_checks(client: Client, night: str) -> None:
     with ThreadPoolExecutor(BUGS_AT_ONCE) as threads:
         while True:
             now_s = time.monotonic()
-            replay = partial(known.replay, deadline_s=now_s + min(due.left_s, CHECK_WITHIN_S))
-            bisect = partial(known.bisect, deadline_s=now_s + CHECK_WITHIN_S)
-            wanted = {("replay", each.bug.bug): partial(replay, each) for each in due.replays}
-            wanted |= {("bisect", bug.bug): partial(bisect, bug) for bug in due.bisections}
+            known.allow_time_until(now_s + due.left_s)
+            wanted = {("replay", it.bug.bug): partial(known.replay, it) for it in due.replays}
+            wanted |= {("bisect", bug.bug): partial(known.bisect, bug) for bug in due.bisections}
             for name in (name for name in wanted if name not in under_way):
                 under_way[name] = threads.submit(check, wanted[name])
             if not under_way:
@@ -95,53 +106,66 @@ def make_checks(client: Client, night: str) -> None:
             for each in done:
                 each.result()
             under_way = {name: each for name, each in under_way.items() if each not in done}
-            until_s, due = now_s + due.left_s, _insist(partial(client.due_checks, night))
-            if (more_s := now_s + due.left_s - until_s) > 0:  # the night has had a loss
-                known.allow_more_time(more_s)
+            due = _insist(partial(client.due_checks, night))
 
 
 class KnownBugs:
     def __init__(self, client: Client, target: Target, key: str, due: DueChecks) -> None:
-        """If the night has ended and is asked for again, the user may have gone back to its build.
-
-        That becomes the current one again only if a fixed bug is found in it, and closes a bug only
-        if no newer build has shown that.
-        """
         self._client = client
         self._target = target
-        self._key = key
-        self._is_repeated = due.is_repeated
-        self._began_unix_s = due.began_unix_s
+        self._is_repeated = due.repeated_until_unix_s is not None
+        # A repeated command makes new replays, since the night's own have left these bugs in doubt.
+        self._key = f"{key} {due.repeated_until_unix_s}" if self._is_repeated else key
         self._stored = due.build
+        self._began_unix_s = due.began_unix_s
+        self._deadline_s = time.monotonic() + due.left_s
         self._sites: list[FarmReplays] = []  # of the checks that are under way
 
-    def allow_more_time(self, seconds: float) -> None:
+    def allow_time_until(self, deadline_s: float) -> None:
+        """The replays have as long as the night, which gets more time after a loss."""
+        self._deadline_s = deadline_s
         for site in [*self._sites]:
-            site.deadline_s += seconds
+            site.deadline_s = deadline_s
 
-    def replay(self, due: DueReplay, deadline_s: float) -> CheckOutcome:
-        """Replays a known bug on the night's build, and records whether it is fixed or back."""
-        bug, site = due.bug, self._site(due.bug, deadline_s)
+    def replay(self, due: DueReplay) -> CheckOutcome:
+        """Replays a known bug on the night's build, and records what that shows."""
+        bug, site = due.bug, self._site(due.bug, self._deadline_s)
         self._sites.append(site)
         try:
             is_own = bug.is_of(self._stored.target)
-            found = self._recheck(bug, site, due.may_record) if is_own else self._try(bug, site)
+            found = self._recheck(due, site) if is_own else self._try(due, site)
         except FarmError:
             raise
         except Exception as error:
-            found = Recheck(bug, "inconclusive", _reason_of(error))
+            found = _Found("inconclusive", _reason_of(error))
         finally:
             self._sites.remove(site)
         if found is None:
-            return CheckOutcome(ReplayedBug(bug.bug, None, "", bug.parts))
-        # The check itself may have split roads off. Any that came meanwhile it has not covered.
-        covered = found.bug if found.bug.shapes < bug.shapes else bug
+            return CheckOutcome(ReplayedBug(bug.bug, None, "", (due.needs,)))
+        self._record(due, found, site)
+        finding = _FINDINGS[found.verdict][bug.state == "fixed"]
         reason = found.reason[:LONGEST_REASON]
-        return CheckOutcome(ReplayedBug(bug.bug, found.finding, reason, covered.parts))
+        return CheckOutcome(ReplayedBug(bug.bug, finding, reason, (due.needs,)))
 
-    def bisect(self, bug: Bug, deadline_s: float) -> CheckOutcome:
+    def _record(self, due: DueReplay, found: _Found, site: FarmReplays) -> None:
+        """A hit on the night's own project always counts, since its build is the current one."""
+        build, is_own = self._stored.build, due.bug.is_of(self._stored.target)
+        is_a_return = found.verdict == "still-there" and is_own and not self._is_repeated
+        check = CheckRequest(
+            found.verdict,
+            build.label,
+            found.reason[:1000],
+            build.digest,
+            cleared=tuple(found.jobs) if found.verdict == "fixed" else (),
+            is_aside=not (due.may_fix or is_a_return),
+            met=tuple(site.met.values())[:MAX_MET_VIOLATIONS],
+        )
+        hits = found.jobs if found.verdict == "still-there" else ()
+        self._client.note_check(due.bug.bug, check, f"{self._key} {due.needs}", hits)
+
+    def bisect(self, bug: Bug) -> CheckOutcome:
         """Finds which stored build brought the bug in."""
-        client, site = self._client, self._site(bug, deadline_s)
+        client, site = self._client, self._site(bug, time.monotonic() + CHECK_WITHIN_S)
         try:
             builds = builds_up_to(client, self._stored.target, self._stored)
             origin, _ = bisect_stored(client, bug, builds, site, Assurance(), self._key)
@@ -151,96 +175,62 @@ class KnownBugs:
             origin = Origin(bug.bug, [], _reason_of(error))
         return CheckOutcome(origin=replace(origin, reason=origin.reason[:LONGEST_REASON]))
 
-    def _is_only_in_older_builds(self, bug: Bug) -> bool:
-        """A later bug may be a newer build's, though that was fuzzed first, before its merge."""
-        older = builds_up_to(self._client, self._stored.target, self._stored)
-        is_older = any(each.build == bug.last_build for each in older)
-        return is_older and bug.first_unix_s < self._began_unix_s
-
-    def _try(self, bug: Bug, site: FarmReplays) -> Recheck | None:
+    def _try(self, due: DueReplay, site: FarmReplays) -> _Found | None:
         """Replays a bug that is filed under another name, if it concerns this target."""
+        bug = due.bug
         traces = TracesOfBug(traces_of_bug(self._client, bug, with_original=False, other_shapes=0))
         for result in traces.found:
             recorded = result.cover.header.target
             if is_one_project(recorded, self._target):
                 # A variant, such as one with more replicas, need not fit the trace.
-                return None if misfit(recorded, self._target) else self._recheck(bug, site, False)
+                return None if misfit(recorded, self._target) else self._recheck(due, site)
             if may_have(self._target, result):
                 both = traces_of_bug(self._client, bug, with_original=True, other_shapes=0)
                 if report := report_if_shown(TracesOfBug(both).found, self._target, site):
-                    return _still_open(bug, report.verdict, report.reason, bug.state == "fixed")
+                    return _Found(report.verdict, report.reason, [bug.job])
         return None
 
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
         return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
 
-    def _recheck(self, listed_bug: Bug, site: FarmReplays, is_recorded: bool) -> Recheck:
-        bug, was_fixed = listed_bug.as_noted(), listed_bug.state == "fixed"
+    def _recheck(self, due: DueReplay, site: FarmReplays) -> _Found:
+        client, bug = self._client, due.bug.as_noted()
         traces = traces_of_bug(
-            self._client,
+            client,
             bug,
-            with_original=not was_fixed,
+            with_original=not bug.is_closed,
             other_shapes=MOST_OTHER_SHAPES,
             to_check=self._target,
         )
         report = check_build(traces, self._target, site, Assurance())
-        if was_fixed:
+        if bug.is_closed:
             (report,) = after_a_glance_at_originals(
-                self._client, {bug.bug: bug}, {bug.bug: report}, self._target, site
+                client, {bug.bug: bug}, {bug.bug: report}, self._target, site
             ).values()
-        verdict, reason, jobs = report.verdict, report.reason, failing_jobs(report, bug)
-        may_record = is_recorded
-        if may_record and self._is_repeated:
-            if was_fixed and verdict == "still-there":
-                self._client.store_build(self._target, "night")
-            else:
-                may_record = self._is_only_in_older_builds(bug)
-        is_still_fixed = was_fixed and verdict == "fixed"
-        listed = self._client.bug(bug.bug) if is_still_fixed else BugDetail(bug, [])
-        cleared = cleared_among(bug, failures := listed.possible_failures)
-        cleared -= {each.failure.job for each in listed.unsorted if bug.owes_replays}
-        if may_record and not bug.is_closed:  # they have passed only on another build
-            cleared = set()
-        if is_still_fixed and len(cleared) == len(failures):
-            return Recheck(bug, "still-fixed", reason)
-        # A late result may have brought along duplicates that were unsorted at that check.
-        late = {each.build for each in failures if each.shape and each.job not in cleared}
-        cleared -= {each.job for each in failures if each.build in late and not each.shape}
-        if is_still_fixed or (not was_fixed and is_gone_by_its_own_road(report)):
-            try:
-                judged = as_judged_in(report, self._target)
-                leftovers, owed = sort_leftovers(
-                    self._client, bug, judged, site, may_split=may_record, but_for=cleared
-                )
-                jobs = jobs or owed
-            except NotFixedError as error:
-                leftovers, jobs = "", [*jobs, *error.jobs]
-                if verdict == "fixed":
-                    verdict, reason = error.verdict, str(error)
-            if report.verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
-                return self._recheck(self._client.bug(bug.bug).bug, site, is_recorded)
-            reason = f"{reason}. {leftovers}".rstrip(". ")
-        elif may_record and verdict == "still-there":
-            judged = as_judged_in(report, self._target)
-            set_a_fixed_look_alike_apart(self._client, listed_bug, judged, site)
-        if may_record:
-            build = self._stored.build
-            check = FixCheck(verdict, build.label, reason[:1000], build.digest)
-            # The same verdict is news again if another check has come in between.
-            key = f"{self._key} {verdict} {bug.checked_unix_s}"
-            bug = self._client.note_check(bug.bug, check, key, jobs)
-        if was_fixed and verdict == "fixed":
-            return Recheck(bug, "still-fixed", reason)
-        if verdict == "fixed":
-            is_gone = bug.state == "fixed" or not may_record
-            return Recheck(bug, "gone" if is_gone else "still-there", reason)
-        return _still_open(bug, verdict, reason, was_fixed)
-
-
-def _still_open(bug: Bug, verdict: Verdict, reason: str, was_fixed: bool) -> Recheck:
-    if verdict == "inconclusive":
-        return Recheck(bug, "inconclusive", reason)
-    return Recheck(bug, "back" if was_fixed else "still-there", reason)
+        found = _Found(report.verdict, report.reason, failing_jobs(report, bug))
+        judged = as_judged_in(report, self._target)
+        # What an overlapping night has cleared meanwhile says nothing of this build.
+        passed_unix_s = client.bug(bug.bug).retired if bug.is_closed else {}
+        retired = {job for job, unix_s in passed_unix_s.items() if unix_s <= self._began_unix_s}
+        is_back = not retired.isdisjoint(found.jobs)  # by a road that had been fixed
+        if is_back or not is_gone_by_its_own_road(report):
+            if due.may_fix and report.verdict == "still-there":
+                set_a_fixed_look_alike_apart(client, due.bug, judged, site)
+            return found
+        try:
+            told, cleared = sort_leftovers(
+                client, bug, judged, site, may_split=due.may_fix, retired=retired, report=report
+            )
+        except NotFixedError as error:
+            if report.verdict == "fixed":
+                return _Found(error.verdict, str(error), error.jobs)
+            told, cleared = "", []
+            found = found._replace(jobs=[*found.jobs, *error.jobs])
+        if report.verdict == "fixed":
+            found = found._replace(jobs=cleared)
+        elif (rest := client.bug(bug.bug).bug).shapes < bug.shapes:
+            return self._recheck(replace(due, bug=rest), site)
+        return found._replace(reason=f"{found.reason}. {told}".rstrip(". "))
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
@@ -278,10 +268,14 @@ def bisect_stored(
         return any(each.outcome == "reproduced" for each in attempts)
 
     found = bisect(len(builds), check, seems_good=lambda at: not shows_it(at))
-    # The good build before the suspects may be an old release, first stored by a later campaign.
+    # Only the builds of nights are known to follow each other. A campaign may be of an old release
+    # or of a branch, so a good one does not clear the builds that were stored before it.
+    with_nights = {each.build.digest for each in client.builds_with_nights()}
     while found.suspects:
-        earlier = range(found.suspects[0] - 1)[::-1][:_LOOKED_BEHIND]
-        if (bad := next(filter(shows_it, earlier), None)) is None:
+        earlier = range(found.suspects[0] - 1)[::-1]
+        nights = [at for at in earlier if builds[at].build.digest in with_nights]
+        behind = dict.fromkeys([*earlier[:_LOOKED_BEHIND], *nights[:1]] if nights else earlier)
+        if (bad := next(filter(shows_it, behind), None)) is None:
             break
         found = bisect(bad + 1, check)
     if not found.suspects:

@@ -17,8 +17,8 @@ the fixed build:
   They become an open bug as well, and the check is inconclusive. The next one can close the rest.
 
 The unsorted duplicates that the bug explains are replayed too, and split off if they still fail.
-But if another bug that explains one is still in the build, its replay would tell nothing. The
-check then *owes* that replay, and a later night makes it.
+But if another bug that explains one is still in the build, its replay would tell nothing. It is
+then not called clean, and so a later night replays it.
 """
 
 import time
@@ -51,6 +51,8 @@ _REPLAYS_OF_A_ROAD = 5
 _REPLAYS_OF_A_RIVAL = 10
 # There may be thousands of these. One that is missed is found again by fuzzing the fixed build.
 _REPLAYS_OF_AN_ORIGINAL = 2
+# Failures may join a bug while others are replayed. Any that come later still are not called clean.
+_LOOKS_FOR_NEWCOMERS = 2
 _NO_TIME_FOR_PACKS = (
     "the time ran out before the bug's packed failures were replayed (`winnow fixed` replays them "
     "with no time limit)"
@@ -70,7 +72,7 @@ class NotFixedError(Exception):
 
 class Sorted(NamedTuple):
     told: str  # sentences that say what was done, or "" if every failure has passed
-    owed: list[str]  # the unsorted duplicates that a later check must replay
+    cleared: list[str]  # the jobs whose failures were clean, those with results first
 
 
 def is_gone_by_its_own_road(report: FixReport) -> bool:
@@ -84,16 +86,6 @@ def is_gone_by_its_own_road(report: FixReport) -> bool:
     return report.verdict == "fixed" or is_of_others
 
 
-def cleared_among(bug: Bug, failures: Sequence[Failure]) -> set[str]:
-    """The failures that a fixed bug had at its latest clean check, which has replayed them.
-
-    Those of an old build may join it later, and do not bring it back.
-    """
-    is_clean = bug.check and bug.check.verdict == "fixed"
-    checked_unix_s = (bug.checked_unix_s if is_clean else bug.fixed_unix_s) or 0.0
-    return {it.job for it in failures if bug.state == "fixed" and it.ended_unix_s <= checked_unix_s}
-
-
 def sort_leftovers(
     client: Client,
     bug: Bug,
@@ -101,31 +93,32 @@ def sort_leftovers(
     site: FarmReplays,
     *,
     may_split: bool = True,
-    but_for: Collection[str] = (),
+    retired: Collection[str] = (),
+    report: FixReport | None = None,
 ) -> Sorted:
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
     Such failures were never that bug, so they become a new one. Raises NotFixedError if they must
     stay in the bug, as when they are all that it had before a merge, or if one got no verdict.
-    Without `may_split` they always stay, and the list of bugs is not changed. The jobs in `but_for`
-    are not replayed.
+    Without `may_split` they always stay, and the list of bugs is not changed.
+
+    `bug` must be the record whose result was checked, and `report` the outcome of that check. Of
+    the `retired` jobs, only one result for each road is replayed, unless that check has done so.
     """
     sorting = _Sorting(client, bug, fixed, site, may_split)
-    sorting.pass_over(but_for)
-    if any(each.is_packed for each in client.bug(bug.bug).failures):
+    sorting.pass_over(retired, report)
+    if any(each.is_packed and each.job not in retired for each in client.bug(bug.bug).failures):
         sorting.unpack(bug.bug)
-    failures = client.bug(bug.bug).failures
-    roads = {each.shape: each.job for each in failures if each.shape not in (None, bug.shape)}
-    results = {job: client.status(job).result or "" for job in roads.values() if job not in but_for}
-    # A split may leave duplicates unsorted, so all that were listed before it are replayed.
-    sorting.set_apart(results, _REPLAYS_OF_A_ROAD, "road")
-    sorting.replay_originals(failures)
-    sorting.replay_originals(client.bug(bug.bug).failures)  # those that have come meanwhile
+    for _ in range(_LOOKS_FOR_NEWCOMERS):
+        # A split may leave duplicates unsorted, so all that were listed before it are replayed.
+        failures = client.bug(bug.bug).failures
+        sorting.replay_roads(failures)
+        sorting.replay_originals(failures)
     sorting.replay_what_stays_packed(client.bug(bug.bug).failures)
     sorting.require_replays()
-    owed = sorting.replay_unsorted()
+    sorting.replay_unsorted()
     sorting.require_verdicts()
-    return Sorted(" ".join(sorting.told), owed)
+    return Sorted(" ".join(sorting.told), sorting.cleared)
 
 
 def set_a_fixed_look_alike_apart(
@@ -152,13 +145,41 @@ class _Sorting:
         self._site = site
         self._may_split = may_split
         self._handled = {bug.job}  # the jobs that were replayed, or have gone to an open bug
+        self._retired: set[str] = set()
+        self._replayed: dict[str, None] = {bug.job: None}  # by their results or their originals
+        self._unclean: set[str] = set()  # those of them that failed, or got no verdict
         self._unjudged: set[str] = set()
         self._cut_short: set[str] = set()
         self._unreplayable: dict[str, int] = {}  # how many failures each of these stands for
         self._traces = {client.status(bug.job).trace or ""}  # that were replayed
 
-    def pass_over(self, jobs: Collection[str]) -> None:
-        self._handled.update(jobs)
+    @property
+    def cleared(self) -> list[str]:
+        return [job for job in self._replayed if job not in self._unclean]
+
+    def pass_over(self, retired: Collection[str], report: FixReport | None) -> None:
+        self._retired.update(retired)
+        self._handled.update(retired)
+        if report and report.verdict == "fixed":
+            compared = filter(None, (each.source.job for each in report.comparisons))
+            self._replayed |= dict.fromkeys(compared)
+
+    def replay_roads(self, failures: Sequence[Failure]) -> None:
+        """Replays a result of each road, and one for each further build in which that was found."""
+
+        def road_of(result: Failure) -> tuple[str | None, str]:
+            build = None if result.job in self._retired else result.build
+            return result.shape, build.digest if build else ""
+
+        results = [each for each in failures if each.shape]
+        done = [each for each in results if each.job in self._replayed]
+        tried = {*map(road_of, done), *((each.shape, "") for each in done)}
+        roads = {road_of(each): each.job for each in results if road_of(each) not in tried}
+        listed = self._client.bug(self._bug).bug
+        best = {listed.job, *listed.merged_jobs} & {each.job for each in results}
+        jobs = sorted({*roads.values(), *best} - self._replayed.keys())
+        if blobs := {job: self._client.status(job).result or "" for job in jobs}:
+            self.set_apart(blobs, _REPLAYS_OF_A_ROAD, "road")
 
     def unpack(self, bug_or_class: str) -> None:
         deadline_s = self._site.deadline_s
@@ -176,6 +197,8 @@ class _Sorting:
             jobs, cut_short = [*jobs, *more.failing], [*cut_short, *more.cut_short]
             unjudged = [*unjudged, *more.unjudged]
             unreplayable = [*({*unreplayable} - instead.keys()), *more.unreplayable]
+        self._replayed |= dict.fromkeys(blobs)
+        self._unclean.update(jobs, unjudged, unreplayable)
         self._unjudged.update(unjudged)
         self._cut_short.update(cut_short)
         self._unreplayable |= dict.fromkeys(unreplayable, 1)
@@ -226,7 +249,8 @@ class _Sorting:
                 jobs,
             ) from error
         reason = f"it still fails, now that bug {self._bug} is fixed"
-        client.note_check(made.bug, FixCheck("still-there", build.label, reason, build.digest))
+        check = FixCheck("still-there", build.label, reason, build.digest)
+        client.note_check(made.bug, check, jobs=jobs)
         self._handled.update(each.job for each in client.bug(made.bug).failures)
         self.told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
 
@@ -246,8 +270,8 @@ class _Sorting:
                 with suppress(BadInputError):  # only its result is left
                     client.submit(client.fetch(traces[job]), f"leftover {job}")
 
-    def replay_unsorted(self) -> list[str]:
-        """Replays the unsorted duplicates that the bug explains, and returns those that it owes."""
+    def replay_unsorted(self) -> None:
+        """Replays the unsorted duplicates that the bug explains, and no bug of this build does."""
         client = self._client
 
         def unhandled() -> list[UnsortedDuplicate]:
@@ -258,16 +282,14 @@ class _Sorting:
             return [each.failure for each in unhandled() if absent.issuperset(each.rivals)]
 
         if not (unsorted := unhandled()):
-            return []
+            return
         absent = self._absent_among({job for each in unsorted for job in each.rivals})
         for row in (each for each in due() if each.is_packed):
             self.unpack(row.job)
         self.replay_originals(failures := due())
         self.replay_what_stays_packed(failures)
-        self._handled.update(jobs := {each.job for each in failures})
-        cut_short = jobs & self._cut_short  # no fix closes these, so they need no bug of their own
-        self._unjudged -= cut_short
-        return sorted(cut_short.union(each.failure.job for each in unhandled()))
+        # No fix closes those that are cut short, so they need no bug of their own.
+        self._unjudged -= {each.job for each in failures} & self._cut_short
 
     def _absent_among(self, jobs: set[str]) -> set[str]:
         """Those of these jobs whose results do not fail on the fixed build."""
@@ -300,10 +322,12 @@ class _Sorting:
     def _unreplayed_packed_ids(self, failures: Sequence[Failure]) -> Iterator[str]:
         client, replayed = self._client, {trace[:TRACE_DIGITS] for trace in self._traces}
         for alike in (it for it in failures if it.is_packed and it.job not in self._handled):
+            self._replayed[alike.job] = None  # or else the check ends with an error
             # The version of the record that stands for a class is the count of all its failures.
             found, kept = client.status(alike.job).version, [*self._kept_ids_of(alike.job)]
             if len(kept) < found:
                 self._unreplayable[alike.job] = alike.count
+                self._unclean.add(alike.job)
             for packed in kept:
                 if packed.rpartition("-")[2] not in replayed and not self._is_listed(packed):
                     yield packed
@@ -335,7 +359,7 @@ class _Sorting:
 
     def require_replays(self) -> None:
         listed = self._client.bug(self._bug)
-        owed = {each.job for each in listed.failures} - cleared_among(listed.bug, listed.failures)
+        owed = {each.job for each in listed.failures}.difference(listed.retired)
         if not (jobs := sorted(self._unreplayable.keys() & owed)):
             return
         lacking = counted(sum(self._unreplayable[job] for job in jobs), "other failure")

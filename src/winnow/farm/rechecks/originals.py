@@ -2,23 +2,29 @@
 
 A build may pass a bug's result and still fail its original. That trace can be very long, and it was
 replayed in full measure when the bug was marked as fixed. So later builds get only a glance at it.
-It can show that the bug is back, and adds nothing to the confidence of a pass.
+It can show that the bug is back, and adds nothing to the confidence of a pass. If it meets another
+violation, which no open bug explains, the original is checked in full, as `winnow fixed` would.
 """
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
+from itertools import chain
 
 from msgspec.structs import replace
 
 from winnow.farm.bugs.records import Bug
 from winnow.farm.client import Client
-from winnow.fixes.clearing import as_judged_in
+from winnow.farm.model.jobs import group_of, group_within
+from winnow.farm.rechecks.bug_traces import traces_of_bug
+from winnow.fixes.checking import Assurance
+from winnow.fixes.clearing import as_judged_in, check_build
 from winnow.fixes.counts import count
 from winnow.fixes.evidence import is_doubted_hit
 from winnow.fixes.judging import run_under_each_judge
-from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.fixes.replaying import FailingTrace, Replayable, ReplayOrder, ReplaySite
 from winnow.fixes.reports import FixReport
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
@@ -51,13 +57,34 @@ def after_a_glance_at_originals(
                     judged = as_judged_in(reports[name], build)
                     waiting.append((name, ReplayOrder(original, judged)))
     waiting *= _REPLAYS
+    troubled: dict[str, dict[Replayable, None]] = defaultdict(dict)
     while waiting and time.monotonic() < deadline_s:
         some, waiting = waiting[: site.at_once], waiting[site.at_once :]
         attempts = run_under_each_judge(site, [order for _, order in some])
         for (name, order), attempt in zip(some, attempts, strict=True):
             is_doubted = is_doubted_hit(attempt, order.trace.cover.summary.violation)
             made[name].append(replace(attempt, cause=Reason.UNCONFIRMED) if is_doubted else attempt)
-    return {**reports, **{name: _amended(reports[name], made[name]) for name in made}}
+            if attempt.is_unknown or _meets_an_unknown_bug(client, attempt):
+                troubled[name][order.trace] = None
+    amended = {name: _amended(reports[name], made[name]) for name in made}
+    for name in (name for name in troubled if amended[name].verdict == "fixed"):
+        best = traces_of_bug(client, bugs[name], with_original=False, other_shapes=0)
+        originals = (each for each in troubled[name] if isinstance(each, FailingTrace))
+        left_s = deadline_s - time.monotonic()
+        amended[name] = check_build(
+            chain(best, originals), build, site, Assurance(), budget_s=left_s
+        )
+    return {**reports, **amended}
+
+
+def _meets_an_unknown_bug(client: Client, attempt: Attempt) -> bool:
+    if attempt.outcome != "missed" or (violation := attempt.violation) is None:
+        return False
+    return not any(
+        bug.group == group_within(client.status(bug.job).team, group_of(bug.target, violation))
+        for bug in client.bugs().bugs
+        if bug.shape and bug.invariant == violation.invariant and (bug.muted or not bug.is_closed)
+    )
 
 
 def _amended(report: FixReport, attempts: list[Attempt]) -> FixReport:

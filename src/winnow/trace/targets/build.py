@@ -111,6 +111,11 @@ def lacks_commits(path: Path, commits: Iterable[str]) -> bool:
     return bool(forks) and all(fork and not fork.startswith(it) for it, fork in forks.items())
 
 
+def has_commit(path: Path, commit: str) -> bool:
+    """Whether git shows that what is checked out is this commit, or descends from it."""
+    return _ask_git(path, "merge-base", "HEAD", commit).startswith(commit)
+
+
 def _ask_git(path: Path, *words: str) -> str:
     folder = path if path.is_dir() else path.parent
     command = ["git", "-C", str(folder), "--no-optional-locks", *words]

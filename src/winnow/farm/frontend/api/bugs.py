@@ -1,12 +1,13 @@
 """The routes about bugs: the list, one bug's failures, and what a user may decide about one."""
 
+import math
 from typing import Annotated
 
 from fastapi import Depends, Query
 
 from winnow.diagnosis.record import digest
 from winnow.farm.bugs import records
-from winnow.farm.bugs.records import Bug, BugEdit, BugFilter, FixCheck, MergeRequest, SplitRequest
+from winnow.farm.bugs.records import Bug, BugEdit, BugFilter, MergeRequest, SplitRequest
 from winnow.farm.bugs.service import RECENT_S
 from winnow.farm.frontend import duplicates
 from winnow.farm.frontend.api.common import Bugs, Farm, Id, IdFilter, Key, Own, Submitter
@@ -43,7 +44,11 @@ async def show_bug(bugs: Bugs, bug: Id) -> records.BugDetail:
     """Show a bug and its failures. The id of a merged bug gives the bug that it was merged into."""
     found, sorter = bugs.bug(bug), bugs.sorter
     failures, unsorted = sorter.failures(found.bug), sorter.unsorted_duplicates(found.bug)
-    return records.BugDetail(found, failures, unsorted, sorter.beyond_mute(found))
+    passed = (*failures, *(each.failure for each in unsorted)) if found.is_closed else ()
+    times = ((each.job, sorter.facts.retired_unix_s(each)) for each in passed)
+    retired = {job: unix_s for job, unix_s in times if unix_s < math.inf}
+    beyond_mute, seen_in = sorter.beyond_mute(found), sorter.digests_with(found.bug)
+    return records.BugDetail(found, failures, unsorted, beyond_mute, retired, seen_in)
 
 
 @router.get("/{bug}/duplicates")
@@ -89,7 +94,7 @@ async def split(wanted: SplitRequest, bugs: Bugs, token: Submitter, bug: Id, key
 
 @router.post("/{bug}/checks")
 async def note_check(
-    check: FixCheck,
+    check: records.CheckRequest,
     bugs: Bugs,
     token: Submitter,
     bug: Id,
@@ -99,8 +104,7 @@ async def note_check(
     """Record whether a build has fixed this bug, as `winnow fixed` or a night's fuzzing found.
 
     Nothing else marks a bug as fixed. `jobs` are the whole ids, with commas between them, of the
-    jobs whose failures the check has reproduced. For a clean check, they are those of unsorted
-    duplicates that it has left to a later one.
+    jobs whose failures the check has reproduced.
     """
     key = digest(key, repr(check), jobs)  # as with edits, a key stands only for the same request
     return await bugs.note_check(bug, check, key, token.name, tuple(filter(None, jobs.split(","))))

@@ -124,7 +124,7 @@ async def due_checks(farm: Farm, _: Bugs, found: NamedJob) -> shapes.DueChecks:
 @router.get("/builds")
 async def list_builds(bugs: Bugs) -> shapes.BuildListing:
     """List the controller builds that have been fuzzed on this farm, the oldest first."""
-    return shapes.BuildListing(bugs.sorter.states.stored)
+    return shapes.BuildListing(bugs.sorter.builds.stored, bugs.sorter.builds.with_nights)
 
 
 @router.get("/files/{short}")
