@@ -10,6 +10,8 @@
 
 The same mistake was in two more places. A team's Python invariant runs in the worker's child, and so can forge what the child answers. The worker now takes no slim trace from it, and a finding gets no job if it names a bundle that its team never sent.
 
+An independent check of that fix found a third. A build's variables can lead its judge to a bundle that neither the build nor the trace needs by itself. A worker now runs only bundles that one of those two needs.
+
 To treat whatever was sent as a bundle as opaque would have been shorter, but would have left those forged files.
 
 **Test.** `tests/farm/frontend/api/test_named_files.py`.

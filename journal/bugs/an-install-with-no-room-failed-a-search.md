@@ -6,6 +6,6 @@
 
 **Cause.** The worker looked for a full disk only after the half-made install had been removed, and only at its own folder. So it blamed the task.
 
-**Fix.** An install whose output has the system's words for a full disk is the worker's failure, as a bundle with no room is. The job waits.
+**Fix.** An install whose output has the system's words for a full disk is the worker's failure, as a bundle with no room is, if that worker has less room than a job may take. The job then waits. The first fix went by the words alone, and an independent check of it kept a campaign open for ever with an install that wrote to /dev/full.
 
 **Test.** `tests/farm/worker/test_installer.py::test_an_install_that_runs_out_of_room_is_the_workers_failure`.

@@ -8,6 +8,8 @@
 
 **Fix.** A slim log is streamed. Every large answer to a GET counts against its token and team, whatever its route, and is sent in slices that each have a deadline. See [the design](../bounds-for-each-client.md).
 
+An independent check of that fix had a steady reader of 20 kB/s dropped, since the kernel had taken megabytes ahead of it. The kernel now takes one slice ahead.
+
 **Test.** `tests/farm/frontend/api/test_slow_clients.py`, and `test_a_slim_trace_is_streamed_whole_wherever_its_part_belongs`.
 
 **Cost.** A token's 65th download at one coordinator gets 429, which the client waits out.

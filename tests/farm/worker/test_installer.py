@@ -11,6 +11,7 @@ import pytest
 from tests.farm.storage.access.memory import MemoryStorage
 from winnow.builds import bundles, layers
 from winnow.builds.store import INSTALLS_VARIABLE, installs_folder
+from winnow.farm.config import JobLimits
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
@@ -296,8 +297,13 @@ def test_a_damaged_install_is_mended_before_any_task_of_a_worker_with_a_sandbox(
 
 
 def test_an_install_that_runs_out_of_room_is_the_workers_failure(sandbox: Sandbox) -> None:
-    installer = Installer(sandbox, MemoryStorage().blobs, may_install=True)
-    with pytest.raises(OSError, match="no room for the build"):
-        asyncio.run(installer.provide(installing("echo a line > /dev/full")))
-    with pytest.raises(ChildFailedError):
-        asyncio.run(installer.provide(installing("false")))
+    def provide(script: str, enough_bytes: int) -> None:
+        limited = replace(sandbox, limits=JobLimits(disk_bytes=enough_bytes))
+        installer = Installer(limited, MemoryStorage().blobs, may_install=True)
+        asyncio.run(installer.provide(installing(script)))
+
+    with pytest.raises(OSError, match="has no room"):
+        provide("echo a line > /dev/full", 2**60)
+    for script, enough_bytes in (("echo a line > /dev/full", 2**20), ("false", 2**60)):
+        with pytest.raises(ChildFailedError):
+            provide(script, enough_bytes)

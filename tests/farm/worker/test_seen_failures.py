@@ -4,7 +4,9 @@ import asyncio
 import errno
 import os
 import signal
+import sys
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -12,6 +14,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from bench.farm.rig import wait_until
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.worker.scripted_runs import KINDS
 from tests.farm.worker.test_performer import _permit
@@ -23,11 +26,13 @@ from winnow.farm.model.jobs import Campaign, CampaignPlan, Receipt, doubt_about
 from winnow.farm.runtime.service import write_private
 from winnow.farm.runtime.tasks import stop
 from winnow.farm.worker import outbox
-from winnow.farm.worker.child_handle import ChildHandle
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
+from winnow.farm.worker.child_requests import VIOLATION_NOTICE, ChildAnswer, NextRun, frame
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.trace.blocks import MAGIC
 from winnow.trace.events import Summary
 from winnow.trace.file import parse_trace
 from winnow.trace.outcome import Reason
@@ -171,3 +176,48 @@ async def test_a_trace_reaches_the_disk_after_all_if_the_farm_does_not_take_it_f
     monkeypatch.setattr(outbox, "RECEIPT_PATIENCE_S", 0)
     await outbox.Outbox(tmp_path, MemoryStorage().blobs, repair_the_disk).send("job", b"a trace")
     assert [each.read_bytes() for each in tmp_path.glob("job.*.trace")] == [b"a trace"]
+
+
+async def test_a_notice_that_lay_unread_while_the_agent_was_paused_still_counts(
+    tmp_path: Path,
+) -> None:
+    go, sent = tmp_path / "go", tmp_path / "sent"
+    program = f"""
+import os, pathlib, time
+os.read(0, 4)
+pathlib.Path({str(go)!r}).touch()
+time.sleep(0.2)
+os.write(1, {VIOLATION_NOTICE + bytes(frame(ChildAnswer(file=b"a trace")))!r})
+pathlib.Path({str(sent)!r}).touch()
+time.sleep(600)
+"""
+    child = await ChildHandle.open(Sandbox("none", (), tmp_path), [sys.executable, "-c", program])
+    answers = []
+
+    async def ask() -> None:
+        answers.append(await child.ask(NextRun(), 300))
+
+    asking = asyncio.create_task(ask())
+    while not go.exists():
+        await asyncio.sleep(0.01)
+    wait_until(sent.exists, 60)  # which holds the event loop up, as a pause does
+    asking.cancel()
+    await asyncio.wait([asking])
+    await child.close()
+    assert [each.file for each in answers] == [b"a trace"]
+
+
+@pytest.mark.parametrize("is_a_link", [False, True])
+async def test_a_complete_trace_is_taken_from_a_child_that_died_before_it_answered(
+    tmp_path: Path, is_a_link: bool
+) -> None:
+    (trace := tmp_path / "trace").write_bytes(MAGIC + b"and the rest")
+    program = f"""
+import os, shutil, tempfile
+os.read(0, 4)
+os.write(1, {VIOLATION_NOTICE!r})
+{"os.symlink" if is_a_link else "shutil.copy"}({str(trace)!r}, tempfile.gettempdir() + "/out")
+"""
+    child = await ChildHandle.open(Sandbox("none", (), tmp_path), [sys.executable, "-c", program])
+    with pytest.raises(ChildFailedError) if is_a_link else nullcontext():
+        assert (await child.ask(NextRun(), 300)).file == trace.read_bytes()

@@ -59,7 +59,7 @@ class _Aborted(BaseException):
 
 class Child:
     def __init__(self, folder: Path) -> None:
-        self._file = folder / "out"
+        self._file = folder / child_requests.OUTPUT_FILE
         self._trace: Trace | None = None
         self._replayer: Replayer | None = None
         self._build: Target | None = None  # that replaces the trace's own

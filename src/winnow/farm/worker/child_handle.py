@@ -30,6 +30,7 @@ from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.system.idleness import are_stopped
 from winnow.testbed.system.reaper import descendants
+from winnow.trace.blocks import MAGIC, MAX_FILE_BYTES
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.removal import remove_folder
 
@@ -47,6 +48,8 @@ _KILLED = {status for it in (signal.SIGKILL, signal.SIGTERM) for status in (-it,
 _TAIL_BYTES = 1500
 _WATCHDOGS_WORDS = re.compile(rb"Timeout \([\d:.]+\)!\n")  # see `_expect_a_burst` in child.py
 _FUZZING = (child_requests.RunFuzzer, child_requests.WorkShift)
+_RUNS = (*_FUZZING, child_requests.NextRun)
+_TURNS_TO_READ = 5
 _LOOK_FOR_FIRST_PROCESS_S = 0.005
 
 CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
@@ -80,6 +83,23 @@ def _mark_of_installs() -> str:
     return ""
 
 
+async def _read_what_has_come() -> None:
+    """An agent that wakes from a pause gives its tasks up before it has read their pipes."""
+    for _ in range(_TURNS_TO_READ):  # of the event loop, since the clock may leap again
+        with suppress(asyncio.CancelledError):
+            await asyncio.sleep(0.001)
+
+
+def _trace_left_in(scratch: Path) -> bytes:
+    """The child's own code has made this file, so it may be a link, a pipe or no trace."""
+    with suppress(OSError):
+        flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+        with os.fdopen(os.open(scratch / child_requests.OUTPUT_FILE, flags), "rb") as file:
+            if file.read(len(MAGIC)) == MAGIC:
+                return MAGIC + (file.read(MAX_FILE_BYTES) or b"")
+    return b""
+
+
 def _inodes_of(folders: Sequence[Path]) -> dict[Path, int]:
     inodes = {}
     for folder in folders:
@@ -97,6 +117,7 @@ class ChildHandle:
         self.is_alive = True
         # The run of its latest request has met a violation, which no full disk explains.
         self.has_seen_a_violation = False
+        self._left_trace = b""  # of that run, if the child was ended before it could answer
         self.opened_s = time.monotonic()
         self._installs = installs
         self._layers = _inodes_of(sandbox.layers)
@@ -164,6 +185,8 @@ class ChildHandle:
             try:
                 await asyncio.wait([asking])
             except asyncio.CancelledError:
+                if isinstance(request, _RUNS):
+                    await _read_what_has_come()
                 if not self.has_seen_a_violation:
                     asking.cancel()
                     with suppress(asyncio.CancelledError, Exception):
@@ -175,8 +198,10 @@ class ChildHandle:
         if is_cancelled and (caller := asyncio.current_task()):
             caller.uncancel()
             caller.cancel()
-            if asking.cancelled():
-                raise ChildFailedError(f"it was stopped after {FAILURE_PATIENCE_S:.0f} s")
+        if (asking.cancelled() or asking.exception()) and self._left_trace:
+            return ChildAnswer(outcome=RunOutcome(Reason.VIOLATION), file=self._left_trace)
+        if asking.cancelled():
+            raise ChildFailedError(f"it was stopped after {FAILURE_PATIENCE_S:.0f} s")
         return asking.result()
 
     async def _ask(self, request: ChildRequest, limit_s: float) -> ChildAnswer:
@@ -329,6 +354,8 @@ class ChildHandle:
         await self._status()
         await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
         self._listener.cancel()
+        if self.has_seen_a_violation and not (self._is_idle or self._left_trace):
+            self._left_trace = await asyncio.to_thread(_trace_left_in, self._scratch)
         await asyncio.to_thread(remove_folder, self._scratch)
 
     def _write(self, request: ChildRequest) -> None:
@@ -341,7 +368,7 @@ class ChildHandle:
         self._is_idle = False
         await self._find_first_process()
         self._write(request)
-        is_a_run = isinstance(request, (*_FUZZING, child_requests.NextRun))
+        is_a_run = isinstance(request, _RUNS)
         while (head := await self._process.stdout.readexactly(LENGTH.size)) == VIOLATION_NOTICE:
             with suppress(OSError):
                 self._sandbox.require_room()

@@ -26,6 +26,7 @@ from winnow.trace.targets.target import Target
 LENGTH = struct.Struct(">I")
 # The child sends this before its answer, as soon as a fuzzing run has met a violation.
 VIOLATION_NOTICE = LENGTH.pack(0)
+OUTPUT_FILE = "out"  # in its temporary folder. A run's trace appears there once it is complete
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
 
 

@@ -5,6 +5,7 @@ import copy
 import dataclasses
 import errno
 import os
+import shutil
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -65,12 +66,16 @@ class Installer:
                 f"{store.installs_folder()}, or set `may_install` in its configuration)"
             ) from error
         except StartError as error:
-            # Its files are gone by now, and so the disk may look as if it had room.
-            if os.strerror(errno.ENOSPC).lower() in str(error).lower():
-                raise OSError(
-                    errno.ENOSPC, f"its disk has no room for the build: {error}"
-                ) from error
+            if self._may_have_lacked_room(error):
+                raise OSError(errno.ENOSPC, f"its disk has no room for it: {error}") from error
             raise ChildFailedError(str(error)) from error
+
+    def _may_have_lacked_room(self, error: StartError) -> bool:
+        """The files of a failed install are gone, so its disk no longer looks full."""
+        folders = store.installs_folder(), self._sandbox.folder
+        free_bytes = min(shutil.disk_usage(each).free for each in folders)
+        says_so = os.strerror(errno.ENOSPC).lower() in str(error).lower()
+        return says_so and free_bytes < self._sandbox.limits.disk_bytes
 
     def as_of_now(self) -> "Installer":
         """One that goes on checking the present build, though the worker may turn to another."""

@@ -58,7 +58,7 @@ from winnow.fixes.comparable import build_to_run
 from winnow.replay.attempt import Attempt
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import parse_cover
+from winnow.trace.file import Cover, parse_cover
 from winnow.trace.hashing import blob_id
 from winnow.trace.outcome import OutcomeTally, Reason
 from winnow.trace.targets.build import decode_build
@@ -69,6 +69,17 @@ logger = logging.getLogger(__name__)
 MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
+
+
+def _checked_build_to_run(cover: Cover, build: Target) -> Target:
+    """The farm has checked whose bundles the trace and the build need, each by itself."""
+    target = build_to_run(cover, build)
+    if not {*target.bundles} <= {*cover.header.target.bundles, *build.bundles}:
+        raise BadInputError(
+            "the build's variables lead its judge to a bundle that the farm was not sent "
+            "(name {bundle} in the judge's own `env`)"
+        )
+    return target
 
 
 class Commons:
@@ -326,7 +337,7 @@ class SandboxedPerformer:
             with self._meter.during("load"):
                 cover = await asyncio.to_thread(parse_cover, files[0])
                 other = decode_build(await self._cache.get(build)) if build else None
-                target = build_to_run(cover, other) if other else None
+                target = _checked_build_to_run(cover, other) if other else None
             if is_to_run:
                 child = await self._provide(target or cover.header.target)
             with self._meter.during("load"):

@@ -19,12 +19,16 @@ from winnow.farm.bugs.records import ReplayRequest, StoredBuild
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.storage.access.slim_traces import stream_whole
 from winnow.farm.worker.child_requests import ChildAnswer
+from winnow.farm.worker.performer import _checked_build_to_run
+from winnow.fixes.comparable import build_to_run
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.file import encode_trace, parse_cover, parse_trace
 from winnow.trace.hashing import blob_id
 from winnow.trace.slim import MAGIC, cut_files_out, put_files_back
 from winnow.trace.targets.build import build_of
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.target import Judging
 
 ARCHIVE = b"the files of the red team"
 WITH_THE_BUNDLE = replace(TARGET, bundle=Bundle(blob_id(ARCHIVE), len(ARCHIVE), 100))
@@ -152,3 +156,15 @@ async def test_a_slim_trace_is_streamed_whole_wherever_its_part_belongs(
     streamed = [piece async for piece in pieces]
     assert b"".join(streamed) == put_files_back(slim, part)
     assert size_bytes == 250 and max(map(len, streamed)) <= 32
+
+
+def test_a_builds_variables_lead_no_judge_to_a_bundle_that_nobody_has_checked() -> None:
+    cover, judging = parse_cover(TRACE), Judging(by="named", interface="own")
+    judge = replace(
+        WITH_THE_BUNDLE,
+        check=replace(TARGET.check, declared=(DeclaredInvariant("own", command=("true",)),)),
+    )
+    build = replace(TARGET, env={"OWN": "{bundle}"}, judge=judge, judging=judging)
+    assert not build.bundles and build_to_run(cover, build).bundles
+    with pytest.raises(BadInputError, match="was not sent"):
+        _checked_build_to_run(cover, build)

@@ -2,6 +2,7 @@
 
 import secrets
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from unittest.mock import AsyncMock
@@ -147,3 +148,21 @@ def test_a_request_that_has_written_is_never_told_that_the_farm_was_busy(
 
     monkeypatch.setattr(TokenBook, "weigh", weigh_and_be_paused)
     assert operator.post("/v1/teams", json={"team": "default", "weight": 3}).status_code == 504
+
+
+def test_the_kernel_takes_little_of_an_answer_ahead_of_its_reader(
+    farm: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Otherwise a slow reader would seem to stall for as long as it takes to read that."""
+    slices, awaiting = [], deadlines.AcceptedConnection.awaiting_the_client
+
+    def count(connection: deadlines.AcceptedConnection, most_s: float) -> object:
+        slices.append(most_s)
+        return awaiting(connection, most_s)
+
+    line = _large_file(farm, "s")
+    monkeypatch.setattr(deadlines.AcceptedConnection, "awaiting_the_client", count)
+    with _ask(farm, line, "s") as download:
+        assert _status_of(download) == 200
+        time.sleep(1)
+        assert len(slices) * connections.SLICE_BYTES <= 2**20

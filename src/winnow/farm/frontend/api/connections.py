@@ -60,6 +60,9 @@ class Server(uvicorn.Server):
         """Keeps its one socket from uvicorn, since an `Acceptor` takes the connections."""
         (self._listener,) = sockets or []
         self._listener.listen(BACKLOG)
+        # The kernel would otherwise take megabytes at once, and hide a slow reader's progress.
+        with contextlib.suppress(OSError):  # it is a Unix socket
+            self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, SLICE_BYTES)
         await super().startup([])
 
     @contextlib.contextmanager
