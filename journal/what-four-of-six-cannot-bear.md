@@ -66,6 +66,24 @@ From the loss to the next acknowledged write, by `python -m bench.storage.pauses
 
 While two are lost, a restart of a third store or a change of the leader costs 5 s more than it did.
 
+A calm append costs about a millisecond more, which is within the noise of that machine. By `python -m bench.storage.small append`, three times each in turns:
+
+| | 8211b88c | Now |
+|---|---|---|
+| One at a time: the median; the 99th percentile | 8, 7, 5 ms; 32, 20, 15 ms | 9, 7, 6 ms; 39, 28, 15 ms |
+| 32 at a time: the median; appends a second | 12, 11, 9 ms; 2,224, 2,568, 3,168 | 13, 9, 10 ms; 2,192, 2,984, 2,688 |
+
+With one store lost, every write waits for the slowest of the other five. If that one is always more than 0.25 s late, it is left out.
+
+Two runs of `python -m chaos --light` on four cores played 16 rounds, with `revert-beside-an-old-disk` three times, and broke no check. `--light` judges no deadline, so we read the standstills from the records:
+
+| Run | Longest standstill of any work, for each loss of two machines |
+|---|---|
+| Seed 11, with the cores to itself at these moments or shared with two tests | 9.0, 10.6 and 11.3 s |
+| Seed 1, beside seven other tests | 7.0 to 24.9 s, seven times. 32.9 and 66 s in the new plot, which also wipes every coordinator. 45 s in `pause-stores-in-turns` |
+
+In the last two, several stores were in doubt, and the farm waited by its older rule: a revert had taken 4.9 s and was noticed, or two stores were killed before the paused ones had started an epoch. The full load, which needs eight cores, was not run.
+
 The model's `SHORT_REVERTS` is a revert to before the write, of a store that then knows only what it has known for 5 s. Beside one bad disk and any crashes it loses nothing, in 26.9 million states. The suite checks the 1.8 million in which the faults follow the acknowledgement, and finds a loss with any of the four rules taken out. The model does not check that answers resume; the tests on real stores do.
 
 ## An empty disk counts as absent
