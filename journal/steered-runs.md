@@ -1,5 +1,7 @@
 # Steered runs
 
+[Most of these rules have since been deleted](steering-proves-nothing.md), since they made correct programs fail.
+
 **The problem.** Only 6 of 16 replays of Gannet's whole traces came back. Every one of the 16 had left its recording before the first input: a client called another member of ZooKeeper,
 or the replicas queued for a switch in another order. No gate can help there. [To decide two of those choices](deciding-elections.md#where-replays-still-part-from-their-recordings) had gained nothing.
 

@@ -1,6 +1,7 @@
 """A recorded seed may help to shrink a trace, and no certificate rests on it."""
 
 import dataclasses
+import random
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ from tests.minimize.planted import Bug, Run
 from tests.minimize.test_certificate import CLAIM, LOGS
 from winnow.minimize.certificate import CertificateError, build_result
 from winnow.minimize.entries import Started
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.seeds import STEERING, Seed
 
@@ -45,6 +46,19 @@ def test_a_race_that_only_a_seed_makes_sure_is_certified_by_repeating_it(slots: 
         best = search.ledger.best
         assert best and set(best.subsequence.inputs) >= CAUSE and best.subsequence.repeat > 1
         assert best.has_fresh_seeds and search.has_hit_unsteered
+
+
+def test_after_one_lucky_hit_with_fresh_seeds_the_trace_that_is_handed_over_has_its_seeds() -> None:
+    class LuckyOnce(Run):
+        def attempt(self, started: Started) -> Attempt:
+            has_hit = any(each.hits for each in self.search.ledger.standings.values())
+            return (self.bug if has_hit else BUG).attempt(started.subsequence, random.Random(0))
+
+    run = LuckyOnce(dataclasses.replace(BUG, share_with_fresh_seeds=0, round_s=None), 1, slots=1)
+    end = run.until().ledger.finished
+    assert end and end.uncertified
+    started = {each.number: each for each in run.log if isinstance(each, Started)}
+    assert started[end.uncertified.attempt_number].subsequence.seeds is None
 
 
 @dataclasses.dataclass(frozen=True)

@@ -90,8 +90,9 @@ def _doubt_of_rounds(bench: Workbench, trial: Trial) -> str:
 
 def to_hand_over(bench: Workbench, lead: Trial) -> Trial:
     """If nothing can be certified, a trace that a seed makes sure serves a developer best."""
-    seeded = (each for each in bench.first_rounds.seeded if each.size.inputs <= lead.size.inputs)
-    return next(seeded, lead)
+    seeded = bench.first_rounds.seeded
+    is_better = seeded and (seeded[0].inputs <= lead.inputs or bench.was_only_lucky(lead))
+    return seeded[0] if is_better else lead
 
 
 def best_uncertified(

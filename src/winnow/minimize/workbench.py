@@ -28,7 +28,7 @@ from winnow.minimize.cutting.input_groups import InputGroups
 from winnow.minimize.cutting.peeling import Peeler
 from winnow.minimize.effort import effort_for
 from winnow.minimize.entries import Ended, Entry, Started
-from winnow.minimize.evidence.acceptance import MANY_ORDERINGS, Acceptance
+from winnow.minimize.evidence.acceptance import LEAST_RATE, MANY_ORDERINGS, Acceptance
 from winnow.minimize.evidence.explanations import RateExplanations, record_of
 from winnow.minimize.evidence.ingredients import Ingredients
 from winnow.minimize.evidence.rates import DECIDED, DEPENDABLE, rate_of
@@ -110,6 +110,12 @@ class Workbench:
         """All the traces that have hit in any round, whether or not the search builds on them."""
         counts = self.first_rounds, self.all_rounds
         return [trial for each in counts for trial in (*each.leads, *each.seeded)]
+
+    def was_only_lucky(self, trial: Trial) -> bool:
+        """Whether the traces with these faults have had many replays, and have seldom hit."""
+        kin = self.evidence_of(trial).kin(trial)
+        hits, tries = sum(each.hits for each in kin), sum(each.tries for each in kin)
+        return tries >= self.effort.tries_to_measure and hits < LEAST_RATE * tries
 
     def _learn(self, played: Subsequence, attempt: Attempt) -> None:
         self._round_costs.learn(played, attempt)

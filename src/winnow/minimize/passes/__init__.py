@@ -76,6 +76,7 @@ STEADYING: Stage = (
         steadying.remedies,
         opening.further_guesses,
         steadying.another_form,
+        unseeding.back_to_the_seeds,
     ],
 )
 GLANCING: Stage = "trying fresh seeds", [unseeding.once]

@@ -40,3 +40,12 @@ def in_every_way(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
         yield Proposal(replace(each, seeds=()), chance=0.1, tries=2)
     if without_steering(seeds) not in (seeds, ()):
         yield Proposal(replace(fresh, seeds=without_steering(seeds)), chance=0.1, tries=FEW_TRIES)
+
+
+def back_to_the_seeds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Looks for a trace to hand over that the recorded seeds make sure, since the lead was only
+    lucky. That is the lead with those seeds, or else the whole trace.
+    """
+    if bench.outline.seeds and not bench.first_rounds.seeded and bench.was_only_lucky(lead):
+        for each in replace(lead.subsequence, seeds=None), bench.candidates.as_recorded:
+            yield Proposal(each, is_remedy=True, tries=1)
