@@ -239,7 +239,7 @@ SABOTAGES = {
     "nobody-takes-over": Sabotage(
         "jobs-end-right",
         ("clock-skew:store", "kill-whoever-acknowledged"),
-        (Edit("farm/scheduling/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 1e6 + "),),
+        (Edit("farm/scheduling/peers.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 1e6 + "),),
     ),
     "a-wiped-store-never-returns": Sabotage(
         "farm-recovers",
@@ -363,7 +363,7 @@ SABOTAGES = {
     "a-takeover-takes-a-minute": Sabotage(
         "resumption-within-30-s",
         ("lose-two",) * 6,
-        (Edit("farm/scheduling/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
+        (Edit("farm/scheduling/peers.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
     ),
 }
 

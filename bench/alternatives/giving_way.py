@@ -17,23 +17,21 @@ from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm.dispatch.dispatcher import Dispatcher
 from winnow.farm.model.jobs import CampaignPlan
-from winnow.farm.scheduling.claims import Pick
-from winnow.farm.scheduling.scheduler import Scheduler
+from winnow.farm.scheduling.claims import Claim, Pick
+from winnow.farm.scheduling.victims import ChosenStop, Loss, Victims
 
 WORKERS_TO_A_JOB = 15
 CAMPAIGN_S = 60.0
 WATCH_S = 240.0
 RATES = (1.0, 1.0, 1.0, 0.7)
 
-_dispensable, _pre_empt = Scheduler._dispensable, Dispatcher._pre_empt
+campaigns_first, _pre_empt = Victims._stop_for, Dispatcher._pre_empt
 
 
-def replays_first(scheduler: Scheduler, most: int) -> list[Pick]:
-    return sorted(_dispensable(scheduler, most), key=lambda pick: not pick.speculative)
-
-
-def campaigns_first(scheduler: Scheduler, most: int) -> list[Pick]:
-    return sorted(_dispensable(scheduler, most), key=lambda pick: pick.speculative)
+def replays_first(victims: Victims, taker: Claim, is_urgent: bool) -> ChosenStop | None:
+    if victims._guesses:
+        return ChosenStop(Pick(victims._guesses.pop(), speculative=True), Loss.GUESS, taker)
+    return campaigns_first(victims, taker, is_urgent)
 
 
 ORDERS = {"replays first": replays_first, "campaigns first": campaigns_first}
@@ -74,7 +72,7 @@ async def _measure(world: World, seed: int, jobs: int, apart_s: float) -> tuple[
 
 def _run(order: str, jobs: int, apart_s: float, seed: int) -> tuple[float, ...]:
     with (
-        patch.object(Scheduler, "_dispensable", ORDERS[order]),
+        patch.object(Victims, "_stop_for", ORDERS[order]),
         patch.object(Dispatcher, "_pre_empt", autospec=True, side_effect=_pre_empt) as stop,
     ):
         world = World(seed)

@@ -29,13 +29,15 @@ def by_debt(claim: Claim) -> float:
     return claim.owed_s
 
 
+half_a_task_ahead: Callable[[Claim], float] = vars(Claim)["behind_s"].fget
+
 WAYS: dict[str, tuple[Callable[[Claim], float], float]] = {
     "by count": (by_count, 2.0),
     "by debt": (by_debt, 2.0),
-    "by debt half a task ahead, never staying": (Claim.hunger, 0.0),
-    "by debt half a task ahead, staying for 2 s": (Claim.hunger, 2.0),
-    "by debt half a task ahead, staying for 6 s": (Claim.hunger, 6.0),
-    "by debt half a task ahead, staying for 15 s": (Claim.hunger, 15.0),
+    "by debt half a task ahead, never staying": (half_a_task_ahead, 0.0),
+    "by debt half a task ahead, staying for 2 s": (half_a_task_ahead, 2.0),
+    "by debt half a task ahead, staying for 6 s": (half_a_task_ahead, 6.0),
+    "by debt half a task ahead, staying for 15 s": (half_a_task_ahead, 15.0),
 }
 
 
@@ -60,7 +62,7 @@ def main() -> None:
     for workers in arguments.workers:
         for name, (hunger, stay_for_s) in WAYS.items():
             with (
-                patch.object(Claim, "hunger", hunger),
+                patch.object(Claim, "behind_s", property(hunger)),
                 patch.object(claims, "STAY_FOR_S", stay_for_s),
                 patch.object(Search, "plan", plan_for_ever),
             ):

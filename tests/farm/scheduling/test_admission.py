@@ -7,14 +7,12 @@ from winnow.farm.model.jobs import Job, Lane
 from winnow.farm.scheduling.admission import (
     FIRST_FEW,
     LEAST_ACTIVE,
-    TAKE_OVER_S,
-    Peers,
     admit,
     admit_duplicates,
-    home_of,
     room_for_samples,
 )
-from winnow.farm.scheduling.backlog import REPLAYS_IN_A_TURN
+from winnow.farm.scheduling.backlog import REPLAYS_FOR_A_MATCH, REPLAYS_IN_A_TURN
+from winnow.farm.scheduling.peers import TAKE_OVER_S, Peers, home_of
 
 
 def _held(group: str, count: int) -> list[Job]:
@@ -127,3 +125,25 @@ def test_an_urgent_job_begins_on_a_full_farm() -> None:
         job_in("a", "urgent", team="a", priority="urgent", first_guess=None),
     )
     assert "urgent" in admit(held, backlog_of(*held, *_many("a", 450), urgent), 30)
+
+
+def _found(team: str, count: int, **fields: object) -> list[Job]:
+    """Failures of one night, each of a violation of its own."""
+    names = (f"{team}{'held' if fields else ''}{at}" for at in range(count))
+    night = {"team": team, "may_be_duplicate": True, "part_of": f"night of {team}"}
+    return [job_in(name, name, **night, **fields) for name in names]
+
+
+def test_one_nights_flood_of_new_violations_keeps_no_other_nights_failure_waiting() -> None:
+    held = _found("a", 4, owner="me", lane="front", tenure=1)
+    later = [replace(job, submitted_unix_s=100) for job in _found("b", 3)]
+    assert list(admit(held, backlog_of(*held, *_found("a", 100), *later), 4)) == ["b0", "b1"]
+
+
+def test_a_failure_gets_a_first_look_beside_long_searches_up_to_twice_the_places() -> None:
+    long = _found("a", 6, owner="me", lane="front", tenure=1, replays=REPLAYS_FOR_A_MATCH + 1)
+    waiting = _found("a", 6)
+    admitted = [admit(held, backlog_of(*held, *waiting), 3) for held in (long[:4], long)]
+    assert admitted == [{"a0": "front"}, {}]
+    just_begun = [*long[:4], replace(long[4], replays=0)]
+    assert admit(just_begun, backlog_of(*just_begun, *waiting), 3) == {}

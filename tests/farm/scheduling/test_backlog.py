@@ -9,7 +9,12 @@ from winnow.diagnosis.record import Circumstance
 from winnow.farm.bugs.known_results import KnownResults
 from winnow.farm.model.jobs import Job
 from winnow.farm.packs.counts import PackedClass
-from winnow.farm.scheduling.admission import FIRST_FEW, admit_duplicates, room_for_samples
+from winnow.farm.scheduling.admission import (
+    FIRST_FEW,
+    admit_duplicates,
+    possible_new_bugs,
+    room_for_samples,
+)
 from winnow.farm.scheduling.backlog import (
     REPLAYS_IN_A_TURN,
     REPLAYS_OF_MOST,
@@ -27,7 +32,7 @@ def found(job: str, *circumstances: Circumstance, **fields: Any) -> Job:
 
 def _in_front(*jobs: Job) -> list[str]:
     held = [job for job in jobs if job.owner]
-    return [job.job for job in backlog_of(*jobs).maybe_new(held, most_alike=1, most=2)]
+    return [job.job for job in possible_new_bugs(held, backlog_of(*jobs), 8, 2, {})]
 
 
 def _sorted(*jobs: Job, now_s: float = 0) -> tuple[list[str], list[str]]:
@@ -268,7 +273,7 @@ def test_the_latest_records_alone_give_the_same_choices_as_all_of_them(seed: int
     latest = {job.job: job for job in records}
     whole, short = backlog_of(*records), backlog_of(*(it for it in records if latest[it.job] is it))
     assert whole.sample([], 0) == short.sample([], 0)
-    assert whole.maybe_new([], 1, 2) == short.maybe_new([], 1, 2)
+    assert whole.maybe_new([], 1) == short.maybe_new([], 1)
 
 
 def test_of_mistakes_that_were_never_searched_the_commonest_goes_first() -> None:

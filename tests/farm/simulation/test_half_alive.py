@@ -26,7 +26,7 @@ from winnow.farm.dispatch.assignments import PREPARATION_S
 from winnow.farm.dispatch.dispatcher import Dispatcher
 from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.messages import ROLL, Call, Outcome, Task, agent_subject
-from winnow.farm.scheduling.admission import home_of
+from winnow.farm.scheduling.peers import home_of
 from winnow.farm.storage.access.interface import UnavailableError
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.node import Permit

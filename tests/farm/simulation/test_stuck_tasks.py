@@ -190,7 +190,6 @@ def test_a_worker_that_freezes_just_after_checking_its_permit_starts_no_replay_l
     world.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until then it looks like a slow one")
 def test_a_hung_task_holds_no_search_for_30_s_though_its_others_are_slow(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -198,3 +197,45 @@ def test_a_hung_task_holds_no_search_for_30_s_though_its_others_are_slow(
     tries_s = _slow_down(world, monkeypatch, survey_s=20, assemblies_s=[500])
     _search(world, cores=1)
     assert tries_s[1] - tries_s[0] <= 30
+
+
+@pytest.mark.parametrize("kind", [Survey, Replay, Audit, Assemble])
+def test_a_copy_runs_beside_a_hung_task_though_no_machine_can_be_spared(
+    kind: type, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest, seen = World(seed=1), StandinPerformer.perform, list[Task]()
+    hung_s: list[float] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await honest(self, task, permit)
+        is_certifying = isinstance(task.work, Replay) and (task.work.in_batch or task.work.is_whole)
+        if isinstance(task.work, kind) and not is_certifying and not seen:
+            seen.append(task)
+            began_s = world.now_s
+            try:
+                await asyncio.sleep(10_000)
+            finally:
+                hung_s.append(world.now_s - began_s)
+        return outcome
+
+    async def story() -> str:
+        await world.start(coordinators=1, workers=3)
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=300)
+        return job
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    job = world.run(story())
+    check_answer(world, job, CAUSE)
+    check_starts(world, job)
+    assert hung_s[0] < 35
+
+
+def test_a_task_that_is_slow_on_every_machine_is_not_held_up_by_its_copies(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The first try is answered first, and its copies, which would take longer, are stopped."""
+    world = World(seed=1)
+    tries_s = _slow_down(world, monkeypatch, survey_s=20, assemblies_s=[55, 500, 500])
+    check_answer(world, _search(world, cores=1), CAUSE)
+    assert len(tries_s) == 3 and world.now_s - tries_s[-1] < 200

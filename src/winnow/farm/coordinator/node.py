@@ -41,15 +41,10 @@ from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.insisting import RETRY_S
 from winnow.farm.records.roster import Roster
 from winnow.farm.runtime.tasks import never_ending
-from winnow.farm.scheduling.admission import (
-    TAKE_OVER_S,
-    Peers,
-    admit,
-    admit_duplicates,
-    home_of,
-)
-from winnow.farm.scheduling.backlog import Backlog, line_of
+from winnow.farm.scheduling.admission import admit, admit_duplicates
+from winnow.farm.scheduling.backlog import Backlog, JobLine
 from winnow.farm.scheduling.claims import Bulletin
+from winnow.farm.scheduling.peers import TAKE_OVER_S, Peers, home_of
 from winnow.farm.storage.access.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
@@ -354,7 +349,7 @@ class Coordinator:
         """
         for job in self.catalog.held.values():
             if job.kind == "minimize" and job.job in self._tenures:
-                line = self.backlog.lines.get(line_of(job), ())
+                line = self.backlog.lines.get(JobLine.of(job), ())
                 is_in_the_way = not job.may_be_duplicate and any(it not in admitted for it in line)
                 is_needless = self.backlog.is_not_worth_more(job)
                 self._tenures[job.job][0].set_aside_if(job, is_in_the_way, is_needless)

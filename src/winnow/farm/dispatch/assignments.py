@@ -19,6 +19,9 @@ from winnow.farm.scheduling.leases import MachineLease
 # a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
 # until its replay starts, up to the second.
 SAFE_FOR_S = (2.0, 10.0)
+# After a job's task has been pre-empted, its next is safe for this many times the work that was
+# lost. So each try gets twice as far, and all that are stopped take under twice the task's length.
+SHIELD_TIMES_THE_LOSS = 2
 # After a machine has failed, a job that has started no replay for this long goes first.
 OVERDUE_S = 10.0
 # Later, while workers are still missing, it goes first after this long. That leaves it 12 of the
@@ -55,6 +58,13 @@ class Assignment:
     stop_reason: str | None = None  # set once the worker has been told to stop
     stand_in: Outcome | None = None  # the answer that counts for a straggler once it has stopped
     helpers: list["KnownWorker"] = field(default_factory=list)  # that give it their cores
+    runs: int = 0  # of a fuzzing task: how many it has reported, and when the last one ended
+    ran_until_s: float = -math.inf
+    is_shielded: bool = False  # it is not pre-empted, since its job has lost work that way before
+
+    def at_stake_s(self, now_s: float) -> float:
+        """How much work would be lost if the task were stopped now."""
+        return now_s - max(self.began_s, self.ran_until_s)
 
     def take_on(self, helper: "KnownWorker") -> None:
         helper.helps = self
@@ -102,8 +112,8 @@ class Assignment:
 
     def is_safe(self, now_s: float) -> bool:
         """Whether the task is too young to be stopped for the sake of another job."""
-        least_s, most_s = SAFE_FOR_S
-        return self.is_hurried and now_s - self.began_s <= (least_s if self.has_started else most_s)
+        safe_s = SAFE_FOR_S[0] if self.has_started else SAFE_FOR_S[1]
+        return self.is_shielded or (self.is_hurried and now_s - self.began_s <= safe_s)
 
 
 @dataclass(eq=False)
@@ -135,6 +145,7 @@ class HeldJob:
     barred: frozenset[str] = frozenset()  # from a campaign's next task
     served_s: float = 0.0  # when it last had a task out, or wanted none
     plan_due_s: float = math.inf  # since when it has been planning, or waiting for its turn to
+    lost_s: float = 0.0  # the most work that one pre-emption has cost it since it got that far
     # What has become of its tasks. The run cannot be told of that while it is planning.
     untold: list[Callable[[], None]] = field(default_factory=list)
 
@@ -166,6 +177,11 @@ class HeldJob:
         for tell in untold:
             with self.run.taking_the_blame():
                 tell()
+
+    def note_work_done(self, assignment: Assignment, now_s: float) -> None:
+        """Notes that a task or a run has ended. A short one does not show that long ones can."""
+        if assignment.at_stake_s(now_s) >= self.lost_s:
+            self.lost_s = 0.0
 
     def interrupt(self, now_s: float) -> None:
         if self.interrupted_s is None and self.claim.group != CAMPAIGNS:

@@ -55,10 +55,10 @@ from winnow.farm.messages import (
 )
 from winnow.farm.model.jobs import CAMPAIGNS, SAMPLES, Job
 from winnow.farm.model.teams import within
-from winnow.farm.scheduling.admission import home_of
 from winnow.farm.scheduling.backlog import night_of
 from winnow.farm.scheduling.claims import Bulletin, Claim, HeadCount
 from winnow.farm.scheduling.leases import MachineLease, MachineMarket
+from winnow.farm.scheduling.peers import home_of
 from winnow.farm.scheduling.scheduler import PRE_EMPT_AGAIN_S, Scheduler
 
 # An idle worker that has been silent for this long is forgotten, since it may be gone.
@@ -129,6 +129,8 @@ class Dispatcher:
         )
         held_job.starts_at_once |= held_job.is_urgent
         claim.urgent += held_job.starts_at_once
+        if job.group == CAMPAIGNS and job.priority == "urgent" and not claim.running:
+            claim.urgent = max(claim.urgent, 1)
         if run.has_begun and is_taken_over:
             held_job.interrupt(now_s)
         held_job.served_s = now_s
@@ -143,8 +145,11 @@ class Dispatcher:
         key = f"{own_night}-{job.priority}-{self._session}" if job.group == CAMPAIGNS else job.job
         is_sample = job.lane in ("sample", "probing")
         group = SAMPLES if is_sample else self.known_results.sharing_group(job)
+        is_new = key not in self.scheduler.own
         claim = self.scheduler.open_claim(key, group, job.lane, night)
         claim.cores, claim.team, claim.priority = job.cores, job.team, job.priority
+        if is_new:
+            claim.handicap_s = self.scheduler.accounts.lag_of_branch_s(claim)
         return claim
 
     def _leave_claim(self, held_job: HeldJob) -> None:
@@ -310,10 +315,18 @@ class Dispatcher:
         health, task, place = assignment.run.health, assignment.task, assignment.worker.place
         ran_s, held_s = now_s - assignment.started_s, now_s - assignment.began_s
         assignment.stand_in = health.stragglers.give_up_on(task.work, place, ran_s)
-        if assignment.stand_in or (
-            assignment.may_be_moved and health.give_up_if_stuck(task, place, held_s, now_s)
+        run = assignment.run
+        may_move = assignment.may_be_moved and not run.copies.has_rivals(task)
+        may_copy = assignment.may_be_moved and not (assignment.speculative or self.is_planning(run))
+        if run.copies.is_beaten(task):
+            health.note_beaten(task, place, held_s, now_s)
+            self._stop(assignment, "a copy of it was answered first")
+        elif assignment.stand_in or (
+            may_move and health.give_up_if_stuck(task, place, held_s, now_s)
         ):
             self._stop(assignment, f"{place.worker} had it for far longer than others took")
+        elif may_copy and health.stuck_tasks.is_slow(task, held_s, now_s):
+            run.note_slow(task)
 
     def _note_standstill(self, held_job: HeldJob, now_s: float) -> None:
         """Notes what a job waits for, and whether any worker could do its tasks."""
@@ -371,6 +384,10 @@ class Dispatcher:
         else:
             assignment.is_held = True
             is_fuzzing = isinstance(assignment.task.work, messages.Fuzz)
+            if is_fuzzing and call.runs and call.runs.total > assignment.runs:
+                if held_job := self._held_job_of(assignment.run):
+                    held_job.note_work_done(assignment, now_s)
+                assignment.runs, assignment.ran_until_s = call.runs.total, now_s
             if (
                 is_fuzzing
                 and call.runs
@@ -490,6 +507,8 @@ class Dispatcher:
 
     def _pre_empt(self, victim: Assignment) -> None:
         self._refund(victim, victim.claim.cost_s, self._now_s)
+        if not victim.speculative and (held_job := self._held_job_of(victim.run)):
+            held_job.lost_s = max(held_job.lost_s, victim.at_stake_s(self._now_s))
         self._stop(victim, _PRE_EMPTED)
 
     def _stop(self, assignment: Assignment, reason: str) -> None:
@@ -500,7 +519,7 @@ class Dispatcher:
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
             self._stopping[assignment] = self._now_s
-            assignment.claim.count_running(assignment.speculative, -assignment.cores)
+            self._count_out(assignment, assignment.claim)
             call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
@@ -581,10 +600,14 @@ class Dispatcher:
         if held_job is not None:
             del held_job.assignments[assignment.task.id]
             if assignment.stop_reason is None:
-                held_job.claim.count_running(assignment.speculative, -assignment.cores)
+                self._count_out(assignment, held_job.claim)
+                held_job.note_work_done(assignment, now_s)
             if not (assignment.is_replay and held_job.assignments):
                 self.changed.add(assignment.run.job.job)
         return held_job
+
+    def _count_out(self, assignment: Assignment, claim: Claim) -> None:
+        self.scheduler.accounts.count_running(claim, assignment.speculative, -assignment.cores)
 
     def _held_job_of(self, run: JobRun) -> HeldJob | None:
         held_job = self._held_jobs.get(run.job.job)

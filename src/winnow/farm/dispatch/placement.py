@@ -189,7 +189,7 @@ class Placer:
         for helper in helpers if isinstance(task.work, Replay | Fuzz) else ():
             assignment.take_on(helper)
             self.withdraw(helper)
-        claim.count_running(pick.speculative, assignment.cores)
+        self._scheduler.accounts.count_running(claim, pick.speculative, assignment.cores)
         claim.served()
         self._lease(claim, worker)
         claim.is_resuming = job.is_resuming

@@ -22,7 +22,7 @@ from winnow.farm.bugs.records import Bug, News
 from winnow.farm.config import Webhook
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.model.jobs import Job
-from winnow.farm.scheduling.admission import home_of
+from winnow.farm.scheduling.peers import home_of
 from winnow.farm.storage.access.interface import StoreError
 
 logger = logging.getLogger(__name__)

@@ -212,6 +212,12 @@ class Audits:
                 return unchecked.audit
         return None
 
+    def barred_from(self, audit: Audit) -> frozenset[str]:
+        return self.barred_from_checking(self._of(audit))
+
+    def note_auditor(self, audit: Audit, place: Place) -> None:
+        self._of(audit).auditor = place
+
     def give_back(self, audit: Audit) -> None:
         self._of(audit).auditor = None
 

@@ -25,6 +25,7 @@ from msgspec.structs import asdict, replace
 from winnow.diagnosis.record import Diagnosis
 from winnow.farm import messages
 from winnow.farm.job_runs.audits import MOST_DISPUTES, Audits, Unchecked
+from winnow.farm.job_runs.copies import Copies
 from winnow.farm.messages import (
     Audit,
     Failed,
@@ -96,6 +97,9 @@ def _setback_in(outcome: Outcome) -> Failed | None:
     return None
 
 
+# The copies of such a task share its work. Those of a survey or a replay each have their own.
+_CHORES = (Audit, messages.Assemble)
+
 _KINDS: dict[type, Kind] = {
     messages.Survey: "survey",
     Replay: "replay",
@@ -166,6 +170,7 @@ class JobRun(ABC):
         # Why the job must give up its place. Once this is set, the run starts no more tasks.
         self.set_aside = ""
         self._audits = Audits(census)
+        self.copies = Copies()
         self.health = JobHealth(census, lambda: self._audits.shunned)
         self._census = census
         self._places: dict[str, Place] = {}  # the worker of each task that is held, by its id
@@ -249,6 +254,7 @@ class JobRun(ABC):
         if self.failure is not None or self._is_giving_way or self.health.is_resting:
             return 0, 0
         needed, speculative = self._wants()
+        needed += len(self.copies.due)
         if self.health.is_on_probation:
             return (0 if self.tasks else min(needed, 1)), 0
         # Nobody is waiting for a night's failure, so it does not speculate at the fuzzing's cost.
@@ -290,20 +296,53 @@ class JobRun(ABC):
         """The job's next task for the worker at `place`, or None if it has none that this worker
         may do.
         """
-        may_have_one = not (self._is_giving_way or place.is_among(self.health.benched))
-        found = self._next_work(speculative, place) if may_have_one else None
-        if found is None:
+        if self._is_giving_way or place.is_among(self.health.benched):
             return None
+        for slow, rivals in () if speculative else self.copies.due:
+            if not place.is_among(self._barred_from_copying(slow.work, rivals)):
+                if work := self._copy_of(slow.work, place):
+                    copy = self._task_of(work, slow.limit_s, place)
+                    self.copies.note_copy(slow, copy, place)
+                    return copy
+                self.copies.give_up_on(slow)
+        found = self._next_work(speculative, place)
+        return None if found is None else self._task_of(*found, place)
+
+    def _task_of(self, work: Work, limit_s: float, place: Place) -> Task:
         self._serial += 1
         self.tasks += 1
         self.has_begun = True
-        task = Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, *found)
+        task = Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, work, limit_s)
         self._places[task.id] = place
         return task
+
+    def note_slow(self, task: Task) -> None:
+        """Has a copy of this task begun beside it, if any other worker may make one."""
+        if (place := self._places.get(task.id)) is not None:
+            barred = self._barred_from_copying(task.work, [place]) | self.health.benched
+            if self._census.has_others_than(barred):
+                self.copies.note_slow(task, place)
+
+    def _barred_from_copying(self, work: Work, rivals: list[Place]) -> frozenset[str]:
+        barred = self._census.full(rivals, 1, len(rivals) + 1, ()) | self._audits.shunned
+        return barred | self._audits.barred_from(work) if isinstance(work, Audit) else barred
+
+    def _copy_of(self, work: Work, place: Place) -> Work | None:
+        """The work of a slow task, for one more worker. None if it may not be done twice."""
+        return work if isinstance(work, _CHORES) else None
+
+    def _note_doer(self, work: Work, place: Place) -> None:
+        """Notes whose answer to a chore counts, since its copies were on other workers."""
+        if isinstance(work, Audit):
+            self._audits.note_auditor(work, place)
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         """Takes a worker's answer to a task, which may be that the task failed."""
         kind, place = _KINDS[type(task.work)], self._places[task.id]
+        if isinstance(task.work, _CHORES) and self.copies.is_beaten(task):
+            self.lose(task, "a copy of it was answered first")
+            return
+        self._note_doer(task.work, place)
         setback = _setback_in(outcome)
         if setback is not None and self._is_suspect(kind, place):
             outcome = setback = Failed(setback.reason, "worker")
@@ -315,6 +354,7 @@ class JobRun(ABC):
         if not isinstance(outcome, Failed):
             del self._places[task.id]
             self.tasks -= 1
+            self.copies.note_end(task, is_answered=setback is None)
             self.health.note_answer()
             self.health.stragglers.note_answer(task.work, outcome)
             self.health.stuck_tasks.note_answer(task, now_s - began_s)
@@ -361,6 +401,8 @@ class JobRun(ABC):
         """Takes back a task that got no answer. It has stopped, or can no longer start."""
         del self._places[task.id]
         self.tasks -= 1
+        if self.copies.note_end(task, is_answered=False) and isinstance(task.work, _CHORES):
+            return
         if isinstance(task.work, Audit):
             self._audits.give_back(task.work)
         else:
@@ -455,7 +497,9 @@ class LoggedRun(JobRun):
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         shunned = self._audits.shunned | self.health.benched
-        return self._audits.barred_from_all(self._bars_of_other_tasks()) | shunned, shunned
+        copies = [self._barred_from_copying(task.work, rivals) for task, rivals in self.copies.due]
+        bars = [*self._bars_of_other_tasks(), *copies]
+        return self._audits.barred_from_all(bars) | shunned, shunned
 
     @abstractmethod
     def _bars_of_other_tasks(self) -> Iterable[frozenset[str]]:

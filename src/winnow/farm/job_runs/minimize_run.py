@@ -234,6 +234,32 @@ class MinimizeRun(LoggedRun):
                 return replace(replay, real_time=ledger.needs_real_time(ask.in_batch)), ask.limit_s
         return None
 
+    def _barred_from_copying(self, work: Work, rivals: list[Place]) -> frozenset[str]:
+        barred = super()._barred_from_copying(work, rivals)
+        return barred | self._barred_from_surveying() if isinstance(work, Survey) else barred
+
+    def _copy_of(self, work: Work, place: Place) -> Work | None:
+        if isinstance(work, Survey):
+            return self._surveys.hand_out(place)
+        if not isinstance(work, Replay):
+            return super()._copy_of(work, place)
+        assert self._search is not None
+        ledger = self._search.ledger
+        if work.in_batch or work.number not in ledger.running:
+            return None
+        if not ledger.may_start(work.subsequence, in_batch=False):
+            return None
+        number = ledger.next_number
+        self._record(replace(ledger.running[work.number].running[work.number], number=number))
+        # Its log is checked as any other would be that the search has asked for.
+        keep_log = work.keep_log or self._audits.draw_spot_check(place)
+        return replace(work, number=number, keep_log=keep_log)
+
+    def _note_doer(self, work: Work, place: Place) -> None:
+        super()._note_doer(work, place)
+        if isinstance(work, Assemble):
+            self._assembler = place
+
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
             case Survey(), messages.Surveyed():

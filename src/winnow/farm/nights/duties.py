@@ -11,7 +11,7 @@ from winnow.farm.nights.host import NightHost
 from winnow.farm.nights.lease import NightLease
 from winnow.farm.nights.pack_sorting import PackSorting
 from winnow.farm.packs.counts import read_counts
-from winnow.farm.scheduling.admission import home_of
+from winnow.farm.scheduling.peers import home_of
 from winnow.farm.storage.access.interface import ConflictError
 
 # A coordinator that has just started must look at every ended night, and each look may wait for a

@@ -10,9 +10,9 @@ from winnow.farm.intake.desk import Frontend
 from winnow.farm.intake.packs import Packs
 from winnow.farm.nights.leading import Nights
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.scheduling.admission import Peers
 from winnow.farm.scheduling.backlog import Backlog
 from winnow.farm.scheduling.census import Census
+from winnow.farm.scheduling.peers import Peers
 from winnow.farm.storage.access.interface import Storage
 
 

@@ -24,7 +24,7 @@ from winnow.farm.records.insisting import insist
 from winnow.farm.records.night_accounts import COORDINATOR_LOST, cut_off, summed, without
 from winnow.farm.records.night_log import EndedShift, Worked
 from winnow.farm.runtime.tasks import start_watched
-from winnow.farm.scheduling.admission import home_of
+from winnow.farm.scheduling.peers import home_of
 from winnow.night.pace import unreported_s
 
 LOOK_EVERY_S = 0.5

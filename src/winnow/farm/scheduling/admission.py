@@ -1,32 +1,20 @@
-"""Decides which jobs are worked on, and by which coordinator.
+"""Decides which waiting jobs begin. No I/O.
+
+Each kind of work has a number of places, which grows with the farm, and places.py deals them out.
+No kind can take another's places. backlog.py says which failures are worth a search at all.
 
 All coordinators reach the same answer from the same facts. When their facts differ, two may try to
 take one job, and the farm's replicated log accepts only one of their claims.
 """
 
-import hashlib
-import heapq
-import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from itertools import filterfalse, islice
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from winnow.farm.bugs.explaining import look_alikes_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job, Lane
-from winnow.farm.model.teams import DEFAULT_WEIGHT
-from winnow.farm.scheduling.backlog import (
-    REPLAYS_IN_A_TURN,
-    Backlog,
-    CampaignLine,
-    is_young,
-    line_of,
-)
-from winnow.farm.scheduling.shares import PRIORITY_WEIGHTS, fill
-
-# A coordinator loses its jobs after the first of these silences, and gets no new ones after the
-# second.
-TAKE_OVER_S = 8.0
-PRESENT_S = 2.5
+from winnow.farm.scheduling.backlog import REPLAYS_FOR_A_MATCH, Backlog, JobLine, is_young
+from winnow.farm.scheduling.claims import Branch, kind_of
+from winnow.farm.scheduling.places import Queue, deal
 
 # How many jobs are worked on at once: LEAST_ACTIVE, or one for every three workers if that is more.
 # More would only make each of them slower, and have workers load more traces.
@@ -47,60 +35,6 @@ WORKERS_FOR_EACH_WITNESS, MOST_WITNESSES = 2, 100
 WORKERS_FOR_EACH_ALIKE = 100
 
 
-class Peers:
-    """Which coordinators are alive, judged by when each last sent its regular report."""
-
-    def __init__(self, session: str) -> None:
-        self._session = session
-        self._heard_s: dict[str, float] = {}
-        self._claimed_s: dict[str, float] = {}
-        self._listening_since_s = 0.0
-
-    def heard(self, session: str, now_s: float) -> None:
-        if session == self._session and not self._is_present(session, now_s):
-            self._listening_since_s = now_s
-        self._heard_s[session] = now_s
-
-    def resigned(self, session: str) -> None:
-        """Notes that a coordinator has given up its jobs, so others can take them without
-        a wait.
-        """
-        self._heard_s.pop(session, None)
-        self._claimed_s.pop(session, None)
-
-    def claimed(self, session: str, now_s: float) -> None:
-        """Notes that the coordinator `session` has taken a job, which counts as a sign of life.
-
-        Otherwise two coordinators that cannot hear each other would keep taking the same jobs from
-        one another.
-        """
-        self._claimed_s[session] = now_s
-
-    def present(self, now_s: float) -> list[str]:
-        return sorted(session for session in self._heard_s if self._is_present(session, now_s))
-
-    def is_gone(self, session: str, now_s: float) -> bool:
-        # Silence counts only while our own bulletins come back, or it may be we who are deaf.
-        signs_s = (self._heard_s.get(session, 0.0), self._claimed_s.get(session, 0.0))
-        since_s = max(*signs_s, self._listening_since_s)
-        return self._is_present(self._session, now_s) and now_s - since_s > TAKE_OVER_S
-
-    def has_settled(self, now_s: float) -> bool:
-        """Whether this coordinator has listened for long enough to know which others are alive."""
-        return self._is_present(self._session, now_s) and now_s - self._listening_since_s > 0.6
-
-    def _is_present(self, session: str, now_s: float) -> bool:
-        return session in self._heard_s and now_s - self._heard_s[session] < PRESENT_S
-
-
-def home_of(job_id: str, sessions: Collection[str]) -> str:
-    """The coordinator that should take this job.
-
-    This is rendezvous hashing, so when a coordinator comes or goes, only its own jobs move.
-    """
-    return max(sessions, key=lambda session: hashlib.sha256(f"{session}{job_id}".encode()).digest())
-
-
 def admit(
     held: Collection[Job],
     backlog: Backlog,
@@ -116,32 +50,83 @@ def admit(
     While there is room for all the traces that users have submitted, they share the farm evenly,
     and none of them is moved to the front. `weights` are those of the teams.
     """
-    active = [job for job in held if job.is_active]
-    going = [job for job in active if job.group != CAMPAIGNS]
-    fuzzing = Counter(CampaignLine.of(job) for job in active if job.group == CAMPAIGNS)
-    campaigns = _next_campaigns(fuzzing, backlog.campaigns, workers + FIRST_FEW, weights or {})
-    lines = backlog.lines
+    weights = weights or {}
+    going = Counter(JobLine.of(job) for job in held if job.is_active)
+    in_turn = Counter(JobLine.of(job) for job in held if job.is_active and job.lane == "ordinary")
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
     capacity = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY)
-    room = capacity - len(going)
-    is_crowded = sum(map(len, lines.values())) > room
-    maybe_new = backlog.maybe_new(
-        held, 1 + workers // WORKERS_FOR_EACH_CHOSEN, max(most, FIRST_FEW)
-    )
-    # A night on a tiny farm has no more searches than workers, or all would end late, or never.
-    young = (job for job in held if job.is_active and job.replays < REPLAYS_IN_A_TURN)
-    places = workers - sum(map(backlog.may_show_a_new_bug, young))
-    maybe_new = [job for at, job in enumerate(maybe_new) if at < places or not job.part_of]
-    front = [job.job for job in maybe_new if is_crowded or job.needs_no_search]
-    admitted: dict[str, Lane] = {}
-    # Urgent jobs need no room, until a team has as many going as would fill the farm.
-    hurried = Counter(job.team for job in going if job.priority == "urgent")
-    for team, urgent in backlog.urgent.items():
-        for job_id in islice(urgent, max(capacity - hurried[team], 0)):
-            admitted[job_id] = "ordinary"
-    admitted |= dict.fromkeys(front, "front")
-    ordinary = _by_turns(going, backlog, room - len(admitted), admitted, weights or {})
+    wanted = going + Counter({line: len(jobs) for line, jobs in backlog.lines.items()})
+    is_crowded = sum(wanted[line] for line in wanted if not line.is_fuzzing) > capacity
+    maybe_new = possible_new_bugs(held, backlog, workers, max(most, FIRST_FEW), weights)
+    front = [job for job in maybe_new if is_crowded or job.needs_no_search]
+    admitted: dict[str, Lane] = {job.job: "front" for job in front}
+    lines = sorted(line for line in wanted if not line.is_fuzzing)
+    urgent_lines = Counter(line.team for line in lines if line.priority == "urgent")
+    queues = []
+    for line in lines:
+        waiting: Collection[str] = backlog.lines.get(line, ())
+        if any(job.job in waiting for job in front):
+            waiting = [job for job in waiting if job not in admitted]
+        branch = line.team, line.priority, kind_of(line.group)
+        # Urgent jobs need no room, until a team has as many going as would fill the farm.
+        least = capacity // urgent_lines[line.team] if line.priority == "urgent" else 0
+        queues.append(Queue(branch, in_turn[line], waiting, max(least, FIRST_FEW)))
+        queues.append(Queue(branch, going[line] - in_turn[line]))
+    ordinary = deal(capacity, queues, weights)
+    campaigns = deal(workers + FIRST_FEW, _fuzzing_queues(going, backlog, workers), weights)
     return admitted | dict.fromkeys([*ordinary, *campaigns], "ordinary")
+
+
+def possible_new_bugs(
+    held: Collection[Job], backlog: Backlog, workers: int, places: int, weights: Mapping[str, float]
+) -> list[Job]:
+    """The failures that no result explains, and that should be searched now.
+
+    It is better to finish a few searches than to begin many, so the nights share `places`.
+    The failures of no night count as one night for each controller. A violation that has never
+    been searched waits only if its night already has a search for each of its workers.
+    """
+    waiting = backlog.maybe_new(held, 1 + workers // WORKERS_FOR_EACH_CHOSEN)
+    going = [job for job in held if is_young(job) and backlog.may_show_a_new_bug(job)]
+    unseen = [job for job in waiting if not backlog.has_searched(job.group)]
+    chosen = {job.job for job in unseen if not job.part_of}
+    for count, jobs in ((min(places, workers), waiting), (workers, unseen)):
+        chosen.update(deal(count, _queues_by_night(going, jobs, count), weights))
+    return [job for job in waiting if job.job in chosen]
+
+
+def _queues_by_night(going: list[Job], waiting: list[Job], places: int) -> list[Queue]:
+    """Many failures match a known result within a few replays, and should not wait behind long
+    searches. So once all of a night's searches are past that, it may begin one more, up to
+    twice the places.
+    """
+    jobs: dict[Branch, tuple[list[Job], list[str]]] = defaultdict(lambda: ([], []))
+    for job in going:
+        jobs[job.team, job.priority, job.part_of or job.project][0].append(job)
+    for job in waiting:
+        jobs[job.team, job.priority, job.part_of or job.project][1].append(job.job)
+    queues = []
+    for branch, (searches, ids) in jobs.items():
+        are_long = all(job.replays > REPLAYS_FOR_A_MATCH for job in searches)
+        least = min(len(searches) + 1, 2 * places) if are_long else 0
+        queues.append(Queue(branch, len(searches), ids, least))
+    return queues
+
+
+def _fuzzing_queues(going: Counter[JobLine], backlog: Backlog, workers: int) -> list[Queue]:
+    """Each night has a part of the places, and so has each plan of the other campaigns.
+
+    If a team has more plans than there are places, those that began a run longest ago come next.
+    """
+    lines = [line for line in {**going, **backlog.lines} if line.is_fuzzing]
+    lines.sort(key=lambda line: (not going[line], backlog.turn_of(line)))
+    plans, queues = Counter[Branch](), []
+    for line in lines:
+        plans[line.team, line.priority] += not line.is_a_night
+        if line.is_a_night or going[line] or plans[line.team, line.priority] <= workers + FIRST_FEW:
+            branch = line.team, line.priority, line.night
+            queues.append(Queue(branch, going[line], backlog.lines.get(line, ())))
+    return queues
 
 
 def admit_duplicates(
@@ -216,81 +201,6 @@ def room_for_checks(held: Collection[Job], workers: int) -> int:
     """How many more failures may have their first diagnosis checked now (job_runs/guess_run.py)."""
     going = sum(job.lane == "probing" for job in held if job.is_active)
     return max(FIRST_FEW + workers // WORKERS_FOR_EACH_CHOSEN - going, 0)
-
-
-def _next_campaigns(
-    going: Counter[CampaignLine],
-    lines: dict[CampaignLine, dict[str, None]],
-    places: int,
-    weights: Mapping[str, float],
-) -> list[str]:
-    """Deals `places` out as shares.py does the workers, and picks waiting campaigns to fill them.
-
-    A line that has more campaigns going than it is dealt keeps no other waiting. The scheduler
-    takes the surplus workers from it.
-    """
-    wanted: dict[str, dict[str, Counter[CampaignLine]]] = defaultdict(lambda: defaultdict(Counter))
-    for line in (*going, *lines):
-        wanted[line.team][line.priority][line] = going[line] + len(lines.get(line, ()))
-    demands = [sum(nights.total() for nights in team.values()) for team in wanted.values()]
-    of_teams = fill(places, demands, [weights.get(team, DEFAULT_WEIGHT) for team in wanted])
-    admitted: list[str] = []
-    for team, of_team in zip(wanted.values(), of_teams, strict=True):
-        demands = [nights.total() for nights in team.values()]
-        parts = fill(of_team, demands, [PRIORITY_WEIGHTS[priority] for priority in team])
-        for nights, part in zip(team.values(), parts, strict=True):
-            for line, due in _deal_evenly(math.ceil(part), nights):
-                admitted += islice(lines.get(line, ()), max(due - going[line], 0))
-    return admitted
-
-
-def _deal_evenly(places: int, wanted: Counter[CampaignLine]) -> Iterator[tuple[CampaignLine, int]]:
-    """If there are more lines than places, the first lines get one each, and so does each night.
-
-    A night makes its runs a few at a time, so each would otherwise go to the back of the queue.
-    """
-    lines = [line for at, line in enumerate(wanted) if at < places or line.is_a_night]
-    places = max(places, len(lines))
-    for dealt, line in enumerate(sorted(lines, key=wanted.__getitem__)):
-        due = min(wanted[line], math.ceil(places / (len(lines) - dealt)))
-        places -= due
-        yield line, due
-
-
-def _by_turns(
-    going: Collection[Job],
-    backlog: Backlog,
-    room: int,
-    but_for: Collection[str],
-    weights: Mapping[str, float],
-) -> list[str]:
-    """Picks up to `room` waiting jobs to start. Teams take turns, and within a team its groups do.
-
-    Each job comes from the team that has the fewest active jobs for its weight, and from that one
-    of its groups of similar failures which has the fewest.
-
-    Even if there is no room, a team gets its part of all places, and a group gets FIRST_FEW.
-    """
-    of_lines = Counter(line_of(job) for job in going if job.lane == "ordinary")
-    of_teams = Counter(job.team for job in going)
-    queues = {name: filterfalse(but_for.__contains__, it) for name, it in backlog.lines.items()}
-    turns: dict[str, list[tuple[int, str]]] = defaultdict(list)  # a heap of lines for each team
-    for line in queues:
-        heapq.heappush(turns[backlog.team_of_line[line]], (of_lines[line], line))
-    weight = {team: weights.get(team, DEFAULT_WEIGHT) for team in (*of_teams, *turns)}
-    admitted: list[str] = []
-    while turns:
-        team = min(turns, key=lambda team: (of_teams[team] / weight[team], team))
-        count, line = heapq.heappop(turns[team])
-        its_part = (len(going) + len(but_for) + room) * weight[team] // sum(weight.values())
-        may_begin = len(admitted) < room or count < FIRST_FEW or of_teams[team] < its_part
-        if may_begin and (job_id := next(queues[line], None)) is not None:
-            admitted.append(job_id)
-            of_teams[team] += 1
-            heapq.heappush(turns[team], (count + 1, line))
-        elif not turns[team]:
-            del turns[team]
-    return admitted
 
 
 def is_first_of_group(job: Job, held: Iterable[Job]) -> bool:

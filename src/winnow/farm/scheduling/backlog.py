@@ -29,11 +29,10 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import islice
 from statistics import fmean
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from winnow.farm.bugs.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job
-from winnow.farm.model.teams import within
 from winnow.farm.packs.counts import PackedClass
 
 # After so many searches of look-alikes with no result, further ones take turns with the sample.
@@ -60,8 +59,6 @@ _UNPACK_AT_ONCE = 8
 # replays. Any more would fill the ledger in a flood.
 MOST_DISPUTED, REPLAYS_FOR_A_MATCH = 1000, 40
 
-Key = TypeVar("Key")
-
 
 def night_of(job: Job) -> str:
     """The night whose share of the workers a fuzzing job uses. It is empty for any other job.
@@ -73,37 +70,28 @@ def night_of(job: Job) -> str:
     return job.part_of or (job.campaign.plan if job.campaign else "")
 
 
-class CampaignLine(NamedTuple):
-    """Names the queue in which a fuzzing job waits. Each has its own share of the workers."""
+class JobLine(NamedTuple):
+    """Names the queue in which a job waits. Its jobs begin in their order."""
 
     team: str
     priority: str
-    night: str
+    group: str
+    night: str  # these two are of fuzzing jobs
     is_a_night: bool  # and not the campaigns of one plan
 
     @classmethod
-    def of(cls, job: Job) -> "CampaignLine":
-        return cls(job.team, job.priority, night_of(job), bool(job.part_of))
+    def of(cls, job: Job) -> "JobLine":
+        is_a_night = job.group == CAMPAIGNS and bool(job.part_of)
+        return cls(job.team, job.priority, job.group, night_of(job), is_a_night)
 
-
-def line_of(job: Job) -> str:
-    """The queue in which a search or a job of replays waits."""
-    return within(job.team, job.group)
+    @property
+    def is_fuzzing(self) -> bool:
+        return self.group == CAMPAIGNS
 
 
 def is_young(job: Job) -> bool:
     """Whether this search is at work and may well end soon, so that others should wait for it."""
     return job.is_active and job.replays < REPLAYS_OF_MOST and job.worker_s < WORKER_S_OF_MOST
-
-
-def _line_up(lines: dict[Key, dict[str, None]], key: Key, job: Job, is_in_line: bool) -> None:
-    """Takes the job out of the line `key`, and puts it at the end if it belongs there."""
-    line = lines.setdefault(key, {})
-    line.pop(job.job, None)
-    if is_in_line:
-        line[job.job] = None
-    if not line:
-        del lines[key]
 
 
 def _age(job: Job) -> tuple[float, str]:
@@ -185,11 +173,9 @@ class _Pile:
 
 class Backlog:
     def __init__(self) -> None:
-        # By group, the oldest first: the searches and replays that must all be done.
-        self.lines: dict[str, dict[str, None]] = {}
-        self.team_of_line: dict[str, str] = {}
-        self.urgent: dict[str, dict[str, None]] = {}  # those of them that go first, by team
-        self.campaigns: dict[CampaignLine, dict[str, None]] = {}  # the waiting ones
+        # The waiting jobs that must all be done, the oldest of each line first.
+        self.lines: dict[JobLine, dict[str, None]] = {}
+        self._turns: dict[JobLine, float] = {}  # when a job of each last came or began
         self.held: dict[str, Job] = {}  # the jobs that some coordinator is at work on
         self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
         self._with_waiting: dict[LookAlikes, _Pile] = {}
@@ -208,17 +194,31 @@ class Backlog:
             self.held.pop(job.job, None)
         else:
             self.held[job.job] = job
-        if job.group == CAMPAIGNS:
-            _line_up(self.campaigns, CampaignLine.of(job), job, is_waiting)
-        else:
-            is_in_line = is_waiting and not job.needs_no_search
-            _line_up(self.lines, line_of(job), job, is_in_line)
-            _line_up(self.urgent, job.team, job, is_in_line and job.priority == "urgent")
-            self.team_of_line[line_of(job)] = job.team
+        self._line_up(job, is_waiting and not job.needs_no_search)
         if job.kind == "minimize":
             self._take_failure(job, is_waiting)
         if job.state == "done" and job.pattern:
             self._needed_kinds[job.project][job.pattern] = job.needed_kinds
+
+    def _line_up(self, job: Job, is_in_line: bool) -> None:
+        """Takes the job out of its line, and puts it at the end if it belongs there."""
+        key = JobLine.of(job)
+        line = self.lines.setdefault(key, {})
+        line.pop(job.job, None)
+        if is_in_line:
+            line[job.job] = None
+        if not line:
+            del self.lines[key]
+        if key.is_fuzzing:
+            turn_unix_s = job.started_unix_s or job.submitted_unix_s
+            self._turns[key] = max(self._turns.get(key, 0), turn_unix_s)
+
+    def turn_of(self, line: JobLine) -> tuple[float, JobLine]:
+        """A sort key that is lowest for the line of fuzzing jobs that has waited longest."""
+        return self._turns.get(line, 0), line
+
+    def has_searched(self, group: str) -> bool:
+        return bool(self._searched.get(group))
 
     def needed_kinds_for(self, job: Job) -> tuple[str, ...]:
         """The kinds of input that the known bugs of this job's controller need, as a hint for
@@ -279,10 +279,7 @@ class Backlog:
 
         None if it is not queued.
         """
-        if job.group == CAMPAIGNS:
-            line = list(self.campaigns.get(CampaignLine.of(job), ()))
-        else:
-            line = list(self.lines.get(line_of(job), ()))
+        line = list(self.lines.get(JobLine.of(job), ()))
         return line.index(job.job) if job.job in line else None
 
     def waits_for_look_alikes(self, job: Job) -> bool:
@@ -291,14 +288,12 @@ class Backlog:
         is_behind = any(look_alikes_of(other) == key for other in self.held.values())
         return is_behind and job.is_open and job.owner is None and job.needs_no_search
 
-    def maybe_new(self, held: Iterable[Job], most_alike: int, most: int) -> list[Job]:
-        """The waiting failures that should be minimized now, because they may be new bugs.
+    def maybe_new(self, held: Iterable[Job], most_alike: int) -> list[Job]:
+        """The waiting failures that may be new bugs, the least searched mistakes first.
 
         These are failures that no minimized trace so far accounts for. Similar failures are mostly
-        of one bug, so at most `most_alike` of them are minimized at a time. It is better to finish
-        a few jobs than to begin many, so the controllers share `most` places equally, and the
-        mistakes that have been minimized least go first. A kind that has never been minimized does
-        not wait. Nor does a job that has gone on for long keep others waiting.
+        of one bug, so at most `most_alike` of them are minimized at a time. A job that has gone on
+        for long keeps no other waiting.
         """
         fresh = filter(is_young, held)
         in_front = Counter(look_alikes_of(job) for job in fresh if self.may_show_a_new_bug(job))
@@ -317,15 +312,7 @@ class Backlog:
             # A submitted trace that has had its turn waits in the line of its group.
             may_go = (job for job in jobs if job.needs_no_search or not job.set_aside)
             chosen += islice(may_go, max(places, 0))
-        chosen.sort(key=self._attention_paid_to)
-        going = Counter(key.target for key in in_front.elements())
-        for_each = max(most // max(len({*going, *(job.project for job in chosen)}), 1), 1)
-        admitted = []
-        for job in chosen:
-            going[job.project] += 1
-            if going[job.project] <= for_each or not self._searched[job.group]:
-                admitted.append(job)
-        return admitted
+        return sorted(chosen, key=self._attention_paid_to)
 
     def _attention_paid_to(self, job: Job) -> tuple[bool, bool, int, int, float, str]:
         """A violation with no result is an unlisted bug, even if one search of it has failed.

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from winnow.farm.config import JobLimits
 from winnow.farm.messages import Place
-from winnow.farm.model.jobs import CAMPAIGNS, Lane
+from winnow.farm.model.jobs import CAMPAIGNS, REPLAYS, Lane
 from winnow.farm.model.pools import voice_of
 from winnow.farm.model.teams import DEFAULT_TEAM, Priority
 
@@ -18,6 +18,23 @@ STAY_FOR_S = 6.0
 LONGEST_TURN_S = 8.0
 # Shorter replays count as this long, or a job that is owed a little would draw every free worker.
 LEAST_COST_S = 2.0
+
+Branch = tuple[str, ...]  # a path in the tree of accounts.py, from the team down
+
+
+def kind_of(group: str) -> str:
+    """Fuzzing, jobs of replays and searches each have a share of their own."""
+    return group if group in (CAMPAIGNS, REPLAYS) else "searches"
+
+
+def behind_s(owed_s: float, share: float, running: int, cost_s: float) -> float:
+    """For how many seconds a share has gone unserved, as of half-way through one more task.
+
+    A job with no worker pays for its next task afterwards. Its cost is only a guess, and a small
+    share might never save up for it.
+    """
+    short = share - running - 0.5 if running else max(share - 0.5, 0)
+    return (owed_s + short * max(cost_s, LEAST_COST_S)) / (share or 1)
 
 
 class Claim(Struct, array_like=True, gc=False):
@@ -53,6 +70,18 @@ class Claim(Struct, array_like=True, gc=False):
     team: str = DEFAULT_TEAM
     priority: Priority = "normal"
     is_starved: bool = False  # it has a campaign that any worker could serve, and none has for long
+    shielded: int = 0  # the workers of its task that may not be stopped again (preemption.py)
+    hurried: int = 0  # of its `unfit` tasks, those that are so only for their first seconds
+    handicap_s: float = 0.0  # how far its branch was behind when it came. It fades as debts do
+
+    @property
+    def kind(self) -> str:
+        return kind_of(self.group)
+
+    @property
+    def branch(self) -> Branch:
+        group = self.night if self.group == CAMPAIGNS else self.group
+        return self.team, self.priority, self.kind, group, self.lane, self.key
 
     @property
     def line(self) -> tuple[str, ...]:
@@ -90,6 +119,11 @@ class Claim(Struct, array_like=True, gc=False):
         return self.running + self.waiting
 
     @property
+    def starves(self) -> bool:
+        """Whether it has long had no worker, and has paid for those that it had before."""
+        return self.is_starved or (self.stands_still and self.owed_s > 0)
+
+    @property
     def lacking(self) -> int:
         """How many more workers the job must have, even if other tasks are stopped for them.
 
@@ -98,14 +132,9 @@ class Claim(Struct, array_like=True, gc=False):
         cores would stop each other in turn.
         """
         due = math.ceil(self.share) if self.stands_still else math.floor(self.share)
-        due -= due % self.cores if self.group == CAMPAIGNS else 0
+        if self.group == CAMPAIGNS:
+            due = max(due - due % self.cores, self.cores * (self.is_starved and self.share > 0))
         return min(self.waiting, max(due - self.running, self.urgent))
-
-    def count_running(self, speculative: bool, change: int) -> None:
-        if speculative:
-            self.spare_running += change
-        else:
-            self.running += change
 
     def served(self) -> None:
         """Notes that the job has been given a worker, so that it no longer goes before the
@@ -113,25 +142,16 @@ class Claim(Struct, array_like=True, gc=False):
         self.urgent = max(self.urgent - 1, 0)
         self.is_resuming, self.overdue_s = False, 0.0
 
-    def need(self) -> tuple[int, float, float]:
-        return self.precedence, self.overdue_s, self.hunger()
+    @property
+    def behind_s(self) -> float:
+        return self.handicap_s + behind_s(self.owed_s, self.share, self.running, self.cost_s)
 
-    def must_yield_to(self, other: "Claim | None") -> bool:
-        """Whether a free worker should go to the other job although it is ready to serve this one.
-
-        To change jobs costs the time to load a trace, so the other must be owed clearly more.
-        """
-        stay_s = min(STAY_FOR_S, self.share * LONGEST_TURN_S) * (self.group != CAMPAIGNS)
-        need = self.precedence, self.overdue_s, self.hunger() + stay_s
-        return other is not None and other.need() > need
-
-    def hunger(self) -> float:
-        """How far the job is behind its fair share of the workers, in worker-seconds.
-
-        It is reckoned as of half-way through one more task. A free worker goes to the job that is
-        furthest behind.
-        """
-        return self.owed_s + (self.share - self.running - 0.5) * max(self.cost_s, LEAST_COST_S)
+    @property
+    def stay_s(self) -> float:
+        """How much further behind another job must be, to get a worker that has this trace."""
+        if self.group == CAMPAIGNS or not self.share:
+            return 0
+        return min(STAY_FOR_S / self.share, LONGEST_TURN_S)
 
 
 class HeadCount(Struct, frozen=True):

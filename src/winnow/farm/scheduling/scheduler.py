@@ -1,9 +1,9 @@
 """Decides which job a free worker serves. No I/O.
 
 Each job has a share of the workers (shares.py). One that has had less is *owed* the difference, in
-worker-seconds, and a free worker goes to the job that is owed most, of those that have leased its
-machine (leases.py). Speculative replays, whose answers may not be needed, get only the workers that
-no job needs, and fuzzing gets whatever is left after that.
+worker-seconds. A free worker goes to the job that is furthest behind (accounts.py), of those that
+have leased its machine (leases.py). Speculative replays, whose answers may not be needed, get only
+the workers that no job needs, and fuzzing gets whatever is left after that.
 
 Each coordinator keeps a *claim* for each of its own jobs, which says what the job has and wants,
 and sends them to the others in a *bulletin* several times a second. All work out the same shares
@@ -21,14 +21,19 @@ from itertools import islice
 
 from winnow.farm.messages import Place, machine_of
 from winnow.farm.model.jobs import CAMPAIGNS, Lane
+from winnow.farm.scheduling.accounts import KIND, Accounts
 from winnow.farm.scheduling.census import Census
 from winnow.farm.scheduling.claims import Bulletin, Claim, HeadCount, Pick
 from winnow.farm.scheduling.shares import Shares
+from winnow.farm.scheduling.victims import Loss, Victims
 
 # Debts fade, so that time which no job got (while a worker changes jobs) does not pile up.
-DEBT_FADES_S = 300.0
+# They last for at least so many rounds of one task for each job, or a dear task would go unpaid.
+DEBT_FADES_S, DEBT_FADES_ROUNDS = 300.0, 2
 BULLETIN_LASTS_S = 3.0
 PRE_EMPT_AGAIN_S = 0.5
+# A job for which a needed task was stopped has the first call on a free worker for this long.
+PROMISED_FOR_S = 15.0
 # To sort all jobs for each free worker would be slow. Only this many are compared, from the top of
 # the order that they had a moment ago.
 SHORTLIST = 3
@@ -66,6 +71,7 @@ class Scheduler:
         self.sizes: Counter[str] = Counter()  # how many workers each machine has
         self.census = Census()
         self.shares = Shares(campaign_share)
+        self.accounts = Accounts()
         self.night_share = 0.0  # as in Shares
         self._counts: list[HeadCount] = []  # each coordinator's latest
         self._bulletins: dict[str, tuple[HeadCount, float]] = {}
@@ -74,7 +80,8 @@ class Scheduler:
         self._reckoned_s: float | None = None
         # The neediest first, as of the last bulletin: by whether they are ours, and are all open.
         self._ranked: dict[tuple[bool, bool], list[Claim]] = {}
-        self._pre_empted_s: dict[str, float] = {}
+        self._pre_empted_s: dict[str, float] = {}  # these two are by the claim that was helped
+        self._promised_s: dict[str, float] = {}
 
     def open_claim(self, key: str, group: str, lane: Lane = "ordinary", night: str = "") -> Claim:
         if key not in self.own:
@@ -103,9 +110,11 @@ class Scheduler:
         """
         elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
         self._reckoned_s = now_s
+        round_s = sum(claim.cost_s for claim in self.claims) / max(self.workers, 1)
+        kept = 1 - elapsed_s / max(DEBT_FADES_S, DEBT_FADES_ROUNDS * round_s)
         for claim in self.own.values():
-            behind = claim.share - claim.running
-            claim.owed_s += (behind - claim.owed_s / DEBT_FADES_S) * elapsed_s
+            claim.owed_s = kept * claim.owed_s + (claim.share - claim.running) * elapsed_s
+            claim.handicap_s *= kept
         for session, (_, heard_s) in list(self._bulletins.items()):
             if now_s - heard_s >= BULLETIN_LASTS_S:
                 del self._bulletins[session], self._by_session[session]
@@ -113,6 +122,14 @@ class Scheduler:
         self._gather()
         self.shares.night_share = self.night_share
         self.shares.divide(self.claims, self.workers, self.passed_over)
+        self.accounts.add_up(self.claims, kept)
+        if self._promised_s:
+            self._promised_s = {
+                claim.key: at_s
+                for claim in self.claims
+                if now_s - (at_s := self._promised_s.get(claim.key, -math.inf)) < PROMISED_FOR_S
+                if claim.starves and claim.lacking
+            }
 
     def _add_up(self, counts: list[HeadCount], now_s: float) -> None:
         self._counts = counts
@@ -139,8 +156,9 @@ class Scheduler:
             self.sizes[machine_of(agent)] += workers
 
     def forget_debts(self) -> None:
+        self.accounts.forget()
         for claim in self.own.values():
-            claim.owed_s = 0.0
+            claim.owed_s = claim.handicap_s = 0.0
 
     @property
     def has_sick_workers(self) -> bool:
@@ -188,6 +206,11 @@ class Scheduler:
 
         With `only_own`, the jobs of other coordinators are left out.
         """
+        for claim in self._open if self._promised_s else ():
+            is_promised = claim.key in self._promised_s and claim.lacking
+            if is_promised and claim.waits_for(place) and (claim.key in self.own or not only_own):
+                return Pick(claim)
+        must_yield = self.accounts.must_yield
         is_shared = place is not None and self.is_shared(place.machine)
         lessees = self.lessees_of(place.machine) if place and is_shared else []
         own_lessees = [claim for claim in lessees if claim.session == self.session]
@@ -195,15 +218,15 @@ class Scheduler:
         if warm and place and is_shared and not (warm.is_open or place.machine in warm.machines):
             warm = None
         chosen = self._neediest(place, own_lessees, is_own=True, is_shared=is_shared)
-        if warm is not None and warm.waits_for(place) and not warm.must_yield_to(chosen):
+        if warm is not None and warm.waits_for(place) and not must_yield(warm, chosen):
             chosen = warm
         if not only_own:
             others = [claim for claim in lessees if claim.session != self.session]
             other = self._neediest(place, others, is_own=False, is_shared=is_shared)
-            chosen = other if chosen is None or chosen.must_yield_to(other) else chosen
+            chosen = other if chosen is None or must_yield(chosen, other) else chosen
         lessees = own_lessees if only_own else lessees
         if chosen is not None:
-            return Pick(self._at_home(_first_among_lessees(chosen, lessees, place), place))
+            return Pick(self._at_home(self._first_among_lessees(chosen, lessees, place), place))
         claims = [each for each in self._open if each.is_open] if is_shared else self.claims
         claims, lessees = (
             [
@@ -218,7 +241,8 @@ class Scheduler:
         if speculating:
             return Pick(speculating, speculative=True)
         waiting = [claim for claim in claims if claim.waits_for(place)]
-        return Pick(self._at_home(max(waiting, key=Claim.need), place)) if waiting else None
+        neediest = max(waiting, key=self.accounts.need, default=None)
+        return Pick(self._at_home(neediest, place)) if neediest else None
 
     def _neediest(
         self, place: Place | None, lessees: list[Claim], *, is_own: bool, is_shared: bool
@@ -226,7 +250,7 @@ class Scheduler:
         if (is_own, is_shared) not in self._ranked:
             claims = self._open if is_shared else self.claims
             claims = [each for each in claims if (each.session == self.session) == is_own]
-            self._ranked[is_own, is_shared] = sorted(claims, key=Claim.need, reverse=True)
+            self._ranked[is_own, is_shared] = sorted(claims, key=self.accounts.need, reverse=True)
         entitled = (
             claim
             for claim in self._ranked[is_own, is_shared]
@@ -234,7 +258,17 @@ class Scheduler:
             if claim.group != CAMPAIGNS or self._is_due_more(claim)
         )
         waiting = (claim for claim in lessees if claim.waits_for(place))
-        return max((*islice(entitled, SHORTLIST), *waiting), key=Claim.need, default=None)
+        return max((*islice(entitled, SHORTLIST), *waiting), key=self.accounts.need, default=None)
+
+    def _first_among_lessees(
+        self, neediest: Claim, lessees: list[Claim], place: Place | None
+    ) -> Claim:
+        """A machine takes on a further job only if that is owed clearly more than those it has."""
+        if place is None or place.machine in neediest.machines or neediest.group == CAMPAIGNS:
+            return neediest
+        waiting = (each for each in lessees if each.waits_for(place))
+        best = max(waiting, key=self.accounts.need, default=None)
+        return neediest if best is None or self.accounts.must_yield(best, neediest) else best
 
     def _at_home(self, claim: Claim, place: Place | None) -> Claim:
         """A night that has about as much to do here keeps its worker here, with its machine."""
@@ -246,7 +280,8 @@ class Scheduler:
         return claim
 
     def _is_due_more(self, campaigns: Claim) -> bool:
-        return campaigns.running < campaigns.share and self.campaigns_surplus() < 0
+        fuzzing = self.accounts.holder(campaigns, KIND)
+        return campaigns.running < campaigns.share and fuzzing.running < round(fuzzing.share, 6)
 
     def campaigns_surplus(self) -> int:
         """How many workers all campaigns have beyond their share, which is rounded up only once."""
@@ -273,12 +308,14 @@ class Scheduler:
         )
 
     def barred_by_all(self) -> frozenset[str]:
-        """The workers and machines that may serve no job which is short of workers.
+        """The workers and machines that may serve none of the jobs which are shortest of workers.
 
         To stop a task on one of them would help nobody. The worker would only go to a job that has
         its share, and be stopped again.
         """
-        bars = [each.barred for each in self._open if each.lacking and each.group != CAMPAIGNS]
+        short = [it for it in self._open if it.lacking and it.group != CAMPAIGNS]
+        urgent = [it for it in short if it.urgent and self.census.has_others_than(it.barred)]
+        bars = [claim.barred for claim in urgent or short]
         return frozenset.intersection(*bars) if bars and all(bars) else frozenset()
 
     def count_on(self, pick: Pick) -> None:
@@ -288,7 +325,7 @@ class Scheduler:
         That coordinator's next report replaces this estimate.
         """
         claim = pick.claim
-        claim.count_running(pick.speculative, +1)
+        self.accounts.count_running(claim, pick.speculative, +1)
         if pick.speculative:
             claim.spare_waiting -= 1
         else:
@@ -305,101 +342,16 @@ class Scheduler:
         self._pre_empted_s = {
             key: at_s for key, at_s in self._pre_empted_s.items() if now_s - at_s < PRE_EMPT_AGAIN_S
         }
-        short = [
-            claim for claim in self._open if claim.waiting and claim.key not in self._pre_empted_s
-        ]
-        urgent = sum(min(claim.urgent, claim.waiting) for claim in short)
-        lacking = sum(claim.lacking for claim in short)
-        if lacking <= self.idle:
-            chosen = self._for_a_starved_campaign(now_s)
-            return [pick for pick in chosen if pick.claim.session == self.session]
-        chosen = self._dispensable(lacking - self.idle)[: lacking - self.idle]
-        chosen += self._most_ahead(urgent - self.idle - len(chosen))
-        if not chosen and any(it.stands_still and it.lacking and it.owed_s > 0 for it in short):
-            chosen = self._in_place_of_the_surplus()
-        if chosen:
+        short = [it for it in self._open if it.lacking and it.key not in self._pre_empted_s]
+        if sum(claim.lacking for claim in short) <= self.idle:
+            return []
+        stops = Victims(self.accounts, self.claims).choose(short, self.idle)
+        if stops:
             self._pre_empted_s.update((claim.key, now_s) for claim in short)
-        return [pick for pick in chosen if pick.claim.session == self.session]
-
-    def _dispensable(self, most: int) -> list[Pick]:
-        """The running tasks that can best be spared, in the order in which to stop them.
-
-        First come fuzzing tasks beyond fuzzing's share of the workers, and then speculative
-        replays, whose answers may never be needed. No more than `most` are of one job.
-        """
-        ranked = []
-        for claim in self.claims:
-            speculative = claim.group != CAMPAIGNS
-            count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
-            count = count if speculative else min(count, claim.running - claim.unfit)
-            ranked += [(speculative, rank, claim.key, claim) for rank in range(count)[-most:]]
-        # Each night may be within its own share, rounded up, while all of them together are beyond
-        # theirs, or while one of them has less than its own, rounded down.
-        lacking = sum(claim.lacking for claim in self.campaigns)
-        surplus = self.campaigns_surplus() + lacking - sum(not each[0] for each in ranked)
-        others = [
-            (False, -1, claim.key, claim)
-            for claim in sorted(self.campaigns, key=lambda each: each.key)
-            if claim.running > claim.share and claim.share % 1 and not claim.unfit
-        ]
-        ranked += others[: max(surplus, 0)]
-        # Campaigns go first. They lose more work, but a user may be waiting for a search.
-        ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
-        return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
-
-    def _for_a_starved_campaign(self, now_s: float) -> list[Pick]:
-        """One task of a night that is beyond its share, for one that is due less than a worker.
-
-        That night must keep another task, or be due still less, so that it cannot take this back.
-        """
-        if not any(claim.is_starved for claim in self.campaigns):
-            return []
-        running, share = Counter[tuple[str, ...]](), defaultdict[tuple[str, ...], float](float)
-        for claim in self.campaigns:
-            running[claim.line] += claim.running
-            share[claim.line] += round(claim.share, 6)
-        by_key = sorted(self.campaigns, key=lambda claim: claim.key)
-        for starved in (it for it in by_key if it.is_starved and not running[it.line]):
-            if starved.key in self._pre_empted_s or self.campaigns_surplus() <= -starved.cores:
-                continue  # workers are coming free for it
-            for claim in sorted(by_key, key=lambda it: share[it.line] - running[it.line]):
-                has, due = running[claim.line], share[claim.line]
-                may_yield = has > due and (has > claim.cores or due < share[starved.line])
-                if may_yield and claim.running > claim.unfit:
-                    self._pre_empted_s[starved.key] = now_s
-                    return [Pick(claim)]
-        return []
-
-    def _in_place_of_the_surplus(self) -> list[Pick]:
-        """One fuzzing task for a job that stands still, though none is plainly beyond its share:
-        fuzzing has only a fraction of a worker too much, or has it on a barred machine.
-        """
-        beyond = {claim.key: round(claim.running - claim.share, 6) for claim in self.campaigns}
-        fit = [claim for claim in self.campaigns if claim.running > claim.unfit]
-        victim = max(fit, key=lambda claim: (beyond[claim.key], claim.key), default=None)
-        if victim is None or round(sum(beyond.values()), 3) <= 0:
-            return []
-        # Searches that have any worker take turns on it. Fuzzing keeps its fraction then, or it
-        # would be stopped at each turn, and never finish a run.
-        fuzzing = sum(claim.running for claim in self.campaigns)
-        has_all = victim.cores < fuzzing == sum(claim.running for claim in self.claims)
-        return [Pick(victim)] if has_all or self.campaigns_surplus() > 0 else []
-
-    def _most_ahead(self, count: int) -> list[Pick]:
-        """Picks `count` running tasks to stop, from the jobs that are furthest above their
-        shares."""
-        if count <= 0:
-            return []
-        # Shares are rounded, or coordinators that differ in the last bit could each leave it to the
-        # other to stop a task.
-        ranked = [
-            ((round(claim.running - taken - claim.share, 6), -claim.owed_s), claim.key, claim)
-            for claim in self.claims
-            for taken in range(min(count, claim.running - claim.unfit))
-            if claim.running - taken > claim.share and not claim.urgent
-        ]
-        ranked.sort(key=lambda each: each[:2], reverse=True)
-        return [Pick(claim) for _, _, claim in ranked[:count]]
+        for stop in stops:
+            if stop.loss is Loss.NEEDED and stop.taker.starves:
+                self._promised_s[stop.taker.key] = now_s
+        return [stop.victim for stop in stops if stop.victim.claim.session == self.session]
 
     def _gather(self) -> None:
         self._ranked.clear()
@@ -408,14 +360,6 @@ class Scheduler:
             self.claims += claims.all
             self._open += claims.open
         self.campaigns = [claim for claim in self._open if claim.group == CAMPAIGNS]
-
-
-def _first_among_lessees(neediest: Claim, lessees: list[Claim], place: Place | None) -> Claim:
-    """A machine takes on a further job only if that is owed clearly more than those that it has."""
-    if place is None or place.machine in neediest.machines or neediest.group == CAMPAIGNS:
-        return neediest
-    best = max((each for each in lessees if each.waits_for(place)), key=Claim.need, default=None)
-    return neediest if best is None or best.must_yield_to(neediest) else best
 
 
 def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:

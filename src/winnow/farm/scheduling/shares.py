@@ -4,9 +4,10 @@ The workers are divided level by level. What one part cannot use goes to the oth
 (max-min fairness).
 
     teams                by their weights
-    urgent and normal    four to one
+    urgent and normal    four to one, or more if each urgent job would get less than a normal one
     fuzzing and searches fuzzing keeps a fixed part, and gets whatever the searches cannot use
     fuzzing: nights      equally
+    jobs of replays      as much as all the searches
     searches: groups of similar failures, then their lanes, then their jobs, each equally
 
 Say that two teams of equal weight share 200 workers. One has a night, and gets 100 for it. The
@@ -14,7 +15,7 @@ other has a campaign, 40 failures of one group and one of another. Its campaign 
 group is due 45. If the lone failure can use only 12, the other 40 jobs share 78.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -23,7 +24,15 @@ from winnow.farm.model.teams import DEFAULT_WEIGHT
 from winnow.farm.scheduling.claims import Claim
 
 # An urgent job then takes a quarter longer than on an idle farm at most, and starves no other.
-PRIORITY_WEIGHTS = {"urgent": 4.0, "normal": 1.0}
+URGENT_WEIGHT = 4.0
+# However many urgent jobs there are, they get this many times as much for each as normal jobs do.
+LEAST_ADVANTAGE = 4 / 3
+
+
+def priority_weights(jobs: Mapping[str, int]) -> dict[str, float]:
+    """The weights of one team's urgent and normal work, from how many jobs it has of each."""
+    for_each = LEAST_ADVANTAGE * jobs.get("urgent", 0) / max(jobs.get("normal", 0), 1)
+    return {"urgent": max(URGENT_WEIGHT, for_each), "normal": 1.0}
 
 
 def fill(capacity: float, demands: Sequence[float], weights: Sequence[float] = ()) -> list[float]:
@@ -49,9 +58,8 @@ class Shares:
         """Sets the `share` of each claim. No task can have the `passed_over` workers just now."""
         self.expected = {}
         for of_team, its_claims in _by_weight(workers, claims, "team", self._weight_of):
-            for part, some in _by_weight(
-                of_team, its_claims, "priority", PRIORITY_WEIGHTS.__getitem__
-            ):
+            weights = priority_weights(Counter(claim.priority for claim in its_claims))
+            for part, some in _by_weight(of_team, its_claims, "priority", weights.__getitem__):
                 self._divide_part(some, part, passed_over * part / max(workers, 1))
 
     def _weight_of(self, team: str) -> float:
@@ -66,7 +74,7 @@ class Shares:
         kept = min(_demand_of(campaigns), max(self.campaign_share * workers, for_night))
         _share_among_nights(max(kept, workers - passed_over - _use_for_workers(jobs)), campaigns)
         capacity = workers - kept
-        self._share_out(capacity, capacity, jobs, "group", "lane", "key")
+        self._share_out(capacity, capacity, jobs, "kind", "group", "lane", "key")
         unclaimed = max(capacity - _demand_of(jobs), 0)
         for claim in jobs:
             possible = claim.share + unclaimed / len(jobs)

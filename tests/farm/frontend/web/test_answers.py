@@ -20,7 +20,7 @@ from winnow.farm.bugs.records import BugEdit
 from winnow.farm.client import Client
 from winnow.farm.frontend.web.users import Use, Workers, users_of
 from winnow.farm.intake.shapes import Share
-from winnow.farm.model.jobs import Campaign, Job, JobVerdict, Night
+from winnow.farm.model.jobs import CAMPAIGNS, Campaign, Job, JobVerdict, Night
 from winnow.farm.model.teams import DEFAULT_TEAM
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.storage.access.interface import EMPTY
@@ -54,6 +54,16 @@ def test_a_queued_failure_waits_for_look_alikes_only_if_one_is_being_searched(
     assert "It waits for a worker" in alone and "There are no workers" in alone
     asyncio.run(save(ledger, failure("first", None, state="running", owner="other", **alike)))
     assert "It waits for the results of failures" in _get(farm, "/jobs/queued").text
+
+
+def test_the_page_of_a_queued_campaign_says_why_it_waits_and_that_it_is_urgent(
+    farm: Served, contents: Contents
+) -> None:
+    fields: dict[str, Any] = {"kind": "campaign", "group": CAMPAIGNS, "priority": "urgent"}
+    queued = msgspec.structs.replace(failure("queued", None), symptom="", **fields)
+    asyncio.run(save(MemoryStorage(contents).ledger, queued))
+    page = _get(farm, "/jobs/queued").text
+    assert "It waits for a place among the active jobs" in page and ">urgent</span>" in page
 
 
 def test_undoing_a_merge_takes_back_the_title_and_the_owner_that_it_brought(farm: Served) -> None:

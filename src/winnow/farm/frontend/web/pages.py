@@ -22,6 +22,7 @@ from winnow.farm.frontend.web.session import Guest
 from winnow.farm.frontend.web.users import users_of
 from winnow.farm.model.jobs import CAMPAIGNS, Job, State
 from winnow.farm.model.teams import within
+from winnow.farm.scheduling.waiting import why_it_waits
 from winnow.trace.errors import BadInputError
 
 LISTED = 50
@@ -101,10 +102,10 @@ def _shortage(farm: Farm) -> str:
     return farm.coordinator.census.shortage()
 
 
-def _standing(farm: Farm, job: Job) -> str:
-    if farm.coordinator.backlog.waits_for_look_alikes(job):
-        return "it waits for the results of failures that look like it"
-    return job.standing()
+def _standing(farm: Farm, job: Job) -> list[str]:
+    """Why the job went before others or was set aside, and why it has no worker now."""
+    waits = why_it_waits(job, farm.coordinator.backlog, farm.coordinator.dispatcher.scheduler)
+    return [*filter(None, [job.standing() if job.owner or job.set_aside else "", waits])]
 
 
 @router.get("/bugs")

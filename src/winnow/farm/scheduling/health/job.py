@@ -158,6 +158,11 @@ class JobHealth:
         self.benched |= {place.machine}
         return True
 
+    def note_beaten(self, task: Task, place: Place, held_s: float, now_s: float) -> None:
+        """Notes that a copy of this task was answered first. Its machine may then be avoided."""
+        if self.stuck_tasks.is_far_slower_than_its_kind(task, held_s):
+            self.stuck_tasks.note_stop(place.machine, held_s, now_s)
+
     def _can_also_spare(self, machines: set[str]) -> bool:
         return self._census.can_do_without(self.benched | self._shunned() | machines)
 
