@@ -15,7 +15,7 @@
 
 A disk that is already nearly full at the notice still explains the violation, as before.
 
-An independent check of that fix paused the worker's agent for 8 s. As it woke, it gave its task up before it had read the notice. A cancellation now reads the pipe first. The same check had a child pass its limit on memory while it diagnosed a complete trace. The worker now takes such a trace from the dead child's folder, without its diagnosis.
+An independent check of that fix paused the worker's agent for 8 s. As it woke, it gave its task up before it had read the notice. A cancellation now reads the pipe first. The same check had a child pass its limit on memory while it diagnosed a complete trace. The worker now takes such a trace from the dead child's folder, without its diagnosis. So does an agent that was killed meanwhile, as it starts again.
 
 **Test.** `tests/farm/worker/test_seen_failures.py`, and `tests/farm/simulation/test_seen_violations.py`.
 

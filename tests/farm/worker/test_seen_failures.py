@@ -15,6 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.rig import wait_until
+from bench.farm.standin import standin_trace
+from tests.farm.simulation.test_setbacks import PLANTED
 from tests.farm.storage.access.memory import MemoryStorage
 from tests.farm.worker.scripted_runs import KINDS
 from tests.farm.worker.test_performer import _permit
@@ -29,12 +31,13 @@ from winnow.farm.worker import outbox
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import VIOLATION_NOTICE, ChildAnswer, NextRun, frame
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.left_traces import note_fuzzing, rescue_left_traces
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.blocks import MAGIC
 from winnow.trace.events import Summary
-from winnow.trace.file import parse_trace
+from winnow.trace.file import parse_trace, with_summary
 from winnow.trace.outcome import Reason
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.generators import generate
@@ -221,3 +224,18 @@ os.write(1, {VIOLATION_NOTICE!r})
     child = await ChildHandle.open(Sandbox("none", (), tmp_path), [sys.executable, "-c", program])
     with pytest.raises(ChildFailedError) if is_a_link else nullcontext():
         assert (await child.ask(NextRun(), 300)).file == trace.read_bytes()
+
+
+def test_an_agent_that_was_killed_hands_in_the_trace_that_its_child_had_completed(
+    tmp_path: Path,
+) -> None:
+    failing = standin_trace(PLANTED, "look", "run")
+    clean = with_summary(failing, replace(parse_trace(failing).summary, violation=None))
+    for job, trace in {"failed": failing, "clean": clean, "early": None}.items():
+        (scratch := tmp_path / job).mkdir()
+        note_fuzzing(tmp_path, job, scratch)
+        if trace:
+            (scratch / "out").write_bytes(trace)
+    rescue_left_traces(tmp_path)
+    (rescued,) = (tmp_path / "outbox").iterdir()
+    assert rescued.match("failed.*.trace") and rescued.read_bytes() == failing

@@ -22,6 +22,7 @@ from winnow.farm.storage.machines.keys import load_worker_config, machine_named_
 from winnow.farm.worker.agent import Agent
 from winnow.farm.worker.disk import clear_scratch, gather_folders_of_cores, watch_disk
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.left_traces import rescue_left_traces
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.outbox import Outbox
 from winnow.farm.worker.performer import Commons, SandboxedPerformer
@@ -46,6 +47,7 @@ async def serve(config_path: Path, name: str, folder: Path, cores: Sequence[int]
         except BlockingIOError:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
         end_stranded_sandboxes(folder)
+        rescue_left_traces(folder)
         clear_scratch(folder / "scratch")
         gather_folders_of_cores(folder)
         sandbox = await _wait_for_sandbox(config, config_path, folder)

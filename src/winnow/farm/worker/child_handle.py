@@ -25,12 +25,12 @@ from winnow.farm.worker.child_requests import (
     ChildAnswer,
     ChildRequest,
 )
+from winnow.farm.worker.left_traces import note_fuzzing, trace_left_in
 from winnow.farm.worker.limits import exceeded_limit, holds_more_than, is_littered
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.memory import MemoryWatch
 from winnow.testbed.system.idleness import are_stopped
 from winnow.testbed.system.reaper import descendants
-from winnow.trace.blocks import MAGIC, MAX_FILE_BYTES
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
 from winnow.trace.removal import remove_folder
 
@@ -90,16 +90,6 @@ async def _read_what_has_come() -> None:
             await asyncio.sleep(0.001)
 
 
-def _trace_left_in(scratch: Path) -> bytes:
-    """The child's own code has made this file, so it may be a link, a pipe or no trace."""
-    with suppress(OSError):
-        flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
-        with os.fdopen(os.open(scratch / child_requests.OUTPUT_FILE, flags), "rb") as file:
-            if file.read(len(MAGIC)) == MAGIC:
-                return MAGIC + (file.read(MAX_FILE_BYTES) or b"")
-    return b""
-
-
 def _inodes_of(folders: Sequence[Path]) -> dict[Path, int]:
     inodes = {}
     for folder in folders:
@@ -118,6 +108,7 @@ class ChildHandle:
         # The run of its latest request has met a violation, which no full disk explains.
         self.has_seen_a_violation = False
         self._left_trace = b""  # of that run, if the child was ended before it could answer
+        self._note: Path | None = None
         self.opened_s = time.monotonic()
         self._installs = installs
         self._layers = _inodes_of(sandbox.layers)
@@ -159,6 +150,10 @@ class ChildHandle:
         the old layers, or no longer hides the new ones.
         """
         return self.is_alive and self._installs == _mark_of_installs()
+
+    def fuzzes_for(self, job: str) -> None:
+        """Lets the agent's next life find a trace that this child leaves."""
+        self._note = note_fuzzing(self._sandbox.folder, job, self._scratch)
 
     async def is_littered(self) -> bool:
         return await asyncio.to_thread(is_littered, self._sandbox.limits, self._scratch)
@@ -355,8 +350,11 @@ class ChildHandle:
         await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
         self._listener.cancel()
         if self.has_seen_a_violation and not (self._is_idle or self._left_trace):
-            self._left_trace = await asyncio.to_thread(_trace_left_in, self._scratch)
+            self._left_trace = await asyncio.to_thread(trace_left_in, self._scratch)
         await asyncio.to_thread(remove_folder, self._scratch)
+        if self._note:
+            with suppress(OSError):
+                self._note.unlink()
 
     def _write(self, request: ChildRequest) -> None:
         assert self._process.stdin is not None

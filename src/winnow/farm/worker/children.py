@@ -89,6 +89,10 @@ class Children:
         await self._put_away()
         self._child = JobChild(await self._open(), job)
 
+    def note_fuzzing(self) -> None:
+        assert self._child is not None
+        self._child.handle.fuzzes_for(self._child.job)
+
     async def _put_away(self, in_favour_of: JobChild | None = None) -> None:
         is_worth_keeping = self.warm_job and self.sandbox.keeps_children_apart
         child, self._child = self._child, in_favour_of

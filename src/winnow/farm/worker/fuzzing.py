@@ -169,6 +169,7 @@ class Fuzzing:
         """Returns True if a run has cost the child, so that the shift needs another."""
         children = self._worker.children
         await children.enter_afresh(self._task.job)
+        children.note_fuzzing()
         request = self._first_request(plan, book)
         self._counts.append(ShiftCounts())
         while True:
