@@ -28,7 +28,7 @@ Kinds = dict[str, Any]  # by a name that stays the same from one release to the 
 # What these modules decode is a message, a user's file, or gone when its process ends.
 _STORE_NOTHING = (
     *("onboarding/", "testbed/", "farm/config.py", "farm/client.py", "farm/coordinator/"),
-    *("farm/frontend/", "farm/storage/", "farm/worker/"),
+    *("farm/frontend/web/", "farm/storage/", "farm/worker/"),
 )
 _SOURCE = Path(winnow.__file__).parent
 

@@ -63,6 +63,7 @@ class _Weighed(Struct, frozen=True, tag="weighed"):
     weight: float
     by: str
     unix_s: float
+    request: str = ""  # a hash of its key and its content, by which a repeat is known
 
 
 class _Revoked(Struct, frozen=True, tag="revoked"):
@@ -198,12 +199,14 @@ class TokenBook:
                 raise BadInputError(f"another team has a token {made.name!r} (choose another name)")
             await self._try_to_write(made)
 
-    async def weigh(self, team: str, weight: float, by: str) -> None:
+    async def weigh(self, team: str, weight: float, by: str, key: str) -> None:
+        """A repeat with the same `key` does nothing, even after a later weight."""
         await self.refresh()
         if team not in self.weights:
             raise NotFoundError(f"there is no team {team!r} (`winnow token make --team` makes one)")
-        while self.weights[team] != weight:
-            await self._try_to_write(_Weighed(team, weight, by, self._ledger.unix_s()))
+        request = digest_of(f"{key}\n{team}\n{weight}")
+        while request not in self._finished_requests:
+            await self._try_to_write(_Weighed(team, weight, by, self._ledger.unix_s(), request))
             await self.refresh()
 
     async def revoke(
@@ -247,6 +250,7 @@ class TokenBook:
         for entry in map(_decoder.decode, entries):
             if isinstance(entry, _Weighed):
                 self.weights[entry.team] = entry.weight
+                self._finished_requests.add(entry.request)
                 continue
             if isinstance(entry, TokenHolder):
                 self.weights.setdefault(entry.team, DEFAULT_WEIGHT)

@@ -141,8 +141,8 @@ def test_a_request_that_has_written_is_never_told_that_the_farm_was_busy(
 ) -> None:
     operator, weigh = _member(farm, "default", "admin").http, TokenBook.weigh
 
-    async def weigh_and_be_paused(book: TokenBook, team: str, weight: float, by: str) -> None:
-        await weigh(book, team, weight, by)
+    async def weigh_and_be_paused(book: TokenBook, team: str, weight: float, *rest: str) -> None:
+        await weigh(book, team, weight, *rest)
         monkeypatch.setattr(OverloadWatch, "is_overloaded", True)
         monkeypatch.setattr(book, "refresh", AsyncMock(side_effect=UnavailableError("too slow")))
 

@@ -71,9 +71,9 @@ async def list_teams(farm: Farm) -> TeamListing:
 
 
 @router.post("/teams")
-async def weigh_team(farm: Farm, admin: Operator, wanted: TeamWeight) -> TeamListing:
+async def weigh_team(farm: Farm, admin: Operator, wanted: TeamWeight, key: Key) -> TeamListing:
     """Set a team's weight. It applies within seconds, to running jobs too."""
-    await farm.tokens.weigh(wanted.team, wanted.weight, admin.name)
+    await farm.tokens.weigh(wanted.team, wanted.weight, admin.name, key)
     return await list_teams(farm)
 
 

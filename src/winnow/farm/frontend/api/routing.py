@@ -6,6 +6,7 @@
 A parameter that is a record, or `bytes`, is the request's body. What the function returns is sent
 as JSON. Both types go into /openapi.json. FastAPI does the same for pydantic's models only.
 Every route needs a token: one that may read for a GET, and one that may submit for anything else.
+Every POST is safe to repeat with its key, as repeats.py explains.
 """
 
 import inspect
@@ -17,7 +18,8 @@ import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 from fastapi.responses import PlainTextResponse, StreamingResponse
 
-from winnow.farm.frontend.api.common import MAY_READ, MAY_SUBMIT, Farm
+from winnow.farm.frontend.api.common import MAY_READ, MAY_SUBMIT, Farm, Key
+from winnow.farm.frontend.api.repeats import Listing, MayBeRepeated, Repeatable
 from winnow.farm.intake.shapes import CampaignRequest, NightRequest, Problem, needs_room
 from winnow.farm.runtime.vetting import vet
 from winnow.trace.errors import BadInputError
@@ -33,20 +35,42 @@ MAX_REQUEST_WITH_TARGET_BYTES = 100 * 2**20
 DESCRIBED: set[type] = set()
 
 
+# A repeat of these can change nothing. A join's answer has a secret, which no log may have.
+_HARMLESS_TO_REPEAT = ("/v1/jobs/{job}/cancel", "/v1/workers/join")
+
+
 class JsonRouter(APIRouter):
+    def __init__(self, prefix: str = "") -> None:
+        super().__init__(prefix=prefix)
+        self._listings: dict[
+            type, Listing
+        ] = {}  # the routes that take only `farm`, by their answer
+
     def add_api_route(self, path: str, endpoint: Callable[..., Any], **options: Any) -> None:
         @wraps(endpoint)
-        async def respond(**arguments: object) -> Response:
-            result = await endpoint(**arguments)
+        async def respond(repeatable: Repeatable | None = None, **arguments: object) -> Response:
+            serve = partial(endpoint, **arguments)
+            if repeatable is not None:
+                listing = self._listings.get(signature.return_annotation)
+                serve = partial(repeatable.once, serve, arguments.get(body_name), listing)
+            result = await serve()
             return result if isinstance(result, Response) else answer(result)
 
         signature = inspect.signature(endpoint)
-        parameters = dict(signature.parameters)
+        parameters, body_name = dict(signature.parameters), ""
         for name, parameter in parameters.items():
             if (shape := parameter.annotation) is bytes or isinstance(shape, msgspec.StructMeta):
-                body = _body(shape, f"{self.prefix}{path}".removeprefix("/v1/"))
+                body, body_name = _body(shape, f"{self.prefix}{path}".removeprefix("/v1/")), name
                 parameters[name] = parameter.replace(annotation=Annotated[shape, body])
                 options["openapi_extra"] = takes(shape)
+        saves_its_key = body_name and any(each.annotation == Key for each in parameters.values())
+        is_safe = saves_its_key or f"{self.prefix}{path}" in _HARMLESS_TO_REPEAT
+        if "POST" in options["methods"] and not is_safe:
+            parameters["repeatable"] = inspect.Parameter(
+                "repeatable", inspect.Parameter.KEYWORD_ONLY, annotation=MayBeRepeated
+            )
+        elif [*parameters] == ["farm"]:
+            self._listings[signature.return_annotation] = endpoint
         vars(respond)["__signature__"] = inspect.Signature(list(parameters.values()))
         options["responses"] = gives(signature.return_annotation)
         options["dependencies"] = [MAY_READ if "GET" in options["methods"] else MAY_SUBMIT]
