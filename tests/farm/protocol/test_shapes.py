@@ -1,5 +1,7 @@
 """No change to what Winnow sends, stores or serves may break an upgrade unannounced."""
 
+import re
+from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
@@ -24,6 +26,13 @@ def test_every_change_of_a_shape_has_been_accepted(built: shapes.Build) -> None:
     accepted = shapes.ACCEPTED.read_text().splitlines()
     changed = {*shapes.text_of(built).splitlines()} ^ {*accepted}
     assert not {line.partition(":")[0] for line in changed}, ADVICE
+
+
+def test_no_release_in_the_changelog_is_later_than_the_pinned_one() -> None:
+    changelog = (Path(__file__).parents[3] / "CHANGELOG.md").read_text()
+    pinned = shapes.file_of_the_release().stem.removeprefix("release-")
+    latest = re.findall(r"^## (?!Next release)(.*)", changelog, flags=re.M)[0]
+    assert pinned in latest, f"{ADVICE}, with --release, in the commit of {latest}"
 
 
 def test_every_record_that_the_stores_hash_is_still_known_by_that_name(built: shapes.Build) -> None:
