@@ -7,9 +7,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.fixes.scripted import DOWN, UP, build, minimized, record
-from tests.minimize.toy import winnow
+from tests.minimize.toy import make_target, winnow
 from winnow import api
 from winnow.minimize.certificate import CERTIFICATE, read_certificate
+from winnow.replay.driver import Replayer
 from winnow.replay.plan import PLAN, stored_plan
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
@@ -95,3 +96,14 @@ def test_a_certificate_with_an_empty_violation_is_refused(of_a_timer: Path) -> N
     certificate["original"]["violation"]["witnesses"] = []
     with pytest.raises(BadInputError, match="empty violation"):
         read_certificate({CERTIFICATE: msgpack.encode(certificate)})
+
+
+def test_a_kill_that_was_aimed_at_a_report_comes_before_the_controller_has_saved_it(
+    tmp_path: Path,
+) -> None:
+    kill = {"do": "controller-crash", "replica": 0, "after": {"type": "PORT_STATUS"}}
+    lines = [{"do": "link-down", "a": 1, "b": 2}, kill, {"do": "controller-start", "replica": 0}]
+    trace = api.record(make_target(tmp_path, "def react(switch): pass"), "ring:4", lines)
+    (cue,) = (it for it in Replayer(trace).whole_plan().cues if it.line.do == "controller-crash")
+    # Any other wait would first let the controller finish its work.
+    assert cue.line.after and cue.line.after.type == "PORT_STATUS"

@@ -22,6 +22,7 @@ from tests.replay.stage import (
     link_down,
     openflow,
     plan_of,
+    planner_of,
     played,
     recording,
     replayed,
@@ -115,6 +116,11 @@ def test_wait_cuts_a_short_wait_down_to_the_time_that_the_controller_takes_to_re
     stage = replayed(plan_of(trace), two_timers(0.05, 0.004))
     assert stage.input_s(1) > 0
     assert stage.input_at(1) < stage.sent_at(UPDATE)
+
+
+def test_a_whole_replay_keeps_even_the_fuzzers_shortest_waits() -> None:
+    trace = recording([link_down(1), link_down(2, wait_s=0.009)], answers())
+    assert replayed(planner_of(trace).whole_plan(), answers()).input_s(1) >= 0.009
 
 
 def test_wait_keeps_a_short_wait_that_a_person_wrote() -> None:

@@ -424,7 +424,7 @@ class Replayer:
         if plan:
             # A replay's log may have ended in another violation. To replay the log is to seek that.
             plan = replace(plan, violation=trace.summary.violation or plan.violation)
-        return plan or self.planner.plan(subsequence or Subsequence(self.planner.numbers))
+        return self.planner.plan(subsequence) if subsequence else plan or self.planner.whole_plan()
 
     def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         return ReplayPlayer(run, gate, roles, plan)

@@ -10,7 +10,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from winnow.minimize.certificate import read_certificate
-from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import ReplayPlan, as_played, keeping_its_calm, stored_plan
 from winnow.replay.study import study_of
@@ -46,8 +45,7 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         if trace.header.made_by == "record":
             cues = _as_written(trace)
         else:
-            planner = Planner(trace, study)
-            cues = planner.plan(Subsequence(planner.numbers)).cues
+            cues = Planner(trace, study).whole_plan().cues
     cues = [*map(_as_armed, cues)]
     lines, part = [cue.line for cue in cues], None
     if not numbered and trace.header.target.replicas > 1:

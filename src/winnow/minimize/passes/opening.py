@@ -60,6 +60,10 @@ def guesses(bench: Workbench, whole: Trial) -> Iterator[Proposal]:
     yield Proposal(quick.subsequence, tries=1)
     if quick.subsequence != whole.subsequence:
         yield Proposal(whole.subsequence, tries=1)
+    if whole.misses and any(each.line.wait_s or each.line.after for each in bench.outline.inputs):
+        # The recorded order of events lacks the shortest waits, which a silent timer may need.
+        written_whole = replace(whole.subsequence, style="written")
+        yield Proposal(written_whole, chance=0.5, tries=1 + whole.misses // 4, kind=OWN_WORDS)
     if not whole.tries:
         # While the whole trace runs, free slots cut it, which saves a long round if it hits.
         uncut = whole if quick.tries or quick.subsequence == whole.subsequence else quick

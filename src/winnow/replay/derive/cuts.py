@@ -14,6 +14,7 @@ order, so the rest follows.
 
 from collections import Counter
 from collections.abc import Hashable, Iterator
+from math import inf
 
 from msgspec.structs import replace
 
@@ -79,7 +80,9 @@ def _meant_wait_s(step: PlayedLine, habits: Habits) -> float:
     If the input waited for an event that never came, all of that time counts.
     """
     seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
-    is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)
+    is_in_vain = not step.aim and step.line.after and seconds >= (step.line.within_s or inf)
+    is_written = habits.is_scripted and (step.line.wait_s or is_in_vain)
+    is_meant = is_written or limits.is_long_wait(seconds, habits)
     return seconds if is_meant else 0.0
 
 

@@ -8,6 +8,7 @@ waits that are listed in it, and an exported scenario is the very thing that was
 """
 
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from copy import copy
 
 from msgspec.structs import replace
 
@@ -77,6 +78,15 @@ class Planner:
 
     def topology_of(self, subsequence: Subsequence) -> Topology:
         return subsequence.opening.network_of(self._trace.header.topology)
+
+    def whole_plan(self) -> ReplayPlan:
+        """The plan that keeps to the recording most closely, with even the fuzzer's shortest waits.
+
+        A search leaves those out at first, in case the controller's batches end sooner next time.
+        """
+        exact = copy(self)
+        exact._study = replace(self._study, habits=replace(self._study.habits, is_scripted=True))
+        return replace(exact.plan(Subsequence(self.numbers)), habits=self._study.habits)
 
     def plan(self, subsequence: Subsequence) -> ReplayPlan:
         study, topology = self._study, self.topology_of(subsequence)

@@ -17,6 +17,7 @@ from winnow.replay.derive.waves import WaveGatherer, is_report
 from winnow.replay.history import Aim, Burst, PlayedLine
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.trace.events import Caught, Input, Message, Record, Settle, StateChange
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.scenarios.selecting import selects
 
@@ -156,7 +157,8 @@ class BurstReader:
         line.
 
         None if it has no `after`, if that event never came, or if it was only a switch's report of
-        the input before, which comes at once in every run.
+        the input before, which comes at once in every run. But a fault that cuts a replica off
+        keeps even that aim, since only an aim lets it in before the replica has finished its work.
         """
         after = self._marks[index].record.line.after
         if after is None:
@@ -167,7 +169,8 @@ class BurstReader:
                 continue
             if after.nth:  # a narrower description would count other events
                 return Aim(after, self._marks[index].time_us, is_chatter=False)
-            if is_report(event, self._records):
+            cuts_off = KINDS[self._marks[index].record.line.do].cuts_off
+            if is_report(event, self._records) and not cuts_off:
                 return None
             if position in self._gatherer.chatter:
                 return Aim(after, event.time_us, is_chatter=True)
