@@ -95,6 +95,7 @@ UNFAIR: list[tuple[str, tuple[Step, ...]]] = [
     ("after a long hold", ("peer held", LINK, 1.0, "released", MOVE, SETTLE)),
     ("no replica is told", ("silence", MOVE, SETTLE)),
     ("right after a move", (MOVE, RESET, SETTLE)),
+    ("right after a move", (MOVE, 0.11, CRASH, SETTLE)),
     ("two moves that race", (MOVE, ONWARD, SETTLE)),
 ]
 
@@ -117,6 +118,7 @@ def test_an_unfair_replay_is_refused_unless_its_recording_was_as_unfair(
         (DOWN, UP, "connects", SETTLE, MOVE, SETTLE),
         (MOVE, "answer", RESET, SETTLE),
         (MOVE, 0.6, DOWN, UP, SETTLE),
+        (MOVE, 0.11, RESET, SETTLE),
         (MOVE, "answer", ONWARD, SETTLE),
         (LINK, MOVE, SETTLE),
     ],

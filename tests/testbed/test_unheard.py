@@ -11,10 +11,11 @@ from winnow import api
 from winnow.minimize.ledger import SearchLedger
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
+from winnow.replay.graph import Edge
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.sameness import same_violation
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
@@ -137,7 +138,10 @@ def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
     replayer = Replayer(api.record(tmp_path, "ring:4", lines))
     assert replayer.attempt(Subsequence((0, 1, 2))).outcome == "reproduced"
     assert replayer.attempt(Subsequence((1, 2), orderings=())).outcome == "reproduced"
-    raced = replayer.attempt(Subsequence((0, 1, 2), orderings=()))
+    # With no orderings, the plan still awaits the answer. One that awaits another event does not.
+    assert replayer.attempt(Subsequence((0, 1, 2), orderings=())).orderings == 1
+    report = Edge("aim", 1, first=Selector(type="PACKET_IN"), seconds=0.01)
+    raced = replayer.attempt(Subsequence((0, 1, 2), orderings=(report,)))
     assert (raced.outcome, raced.violation) == ("missed", None)
     lines[1] = MOVE | {"switch": other.switch, "port": other.port}
     hasty = Replayer(api.record(tmp_path, "ring:4", lines))

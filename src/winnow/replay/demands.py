@@ -24,9 +24,8 @@ from winnow.protocols.interface import MessageClass
 from winnow.protocols.southbound import class_of
 from winnow.replay.plan import stored_plan
 from winnow.testbed.testbed import LAST_WORDS_S
-from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Settle, Trace
+from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Record, Settle, Trace
 from winnow.trace.scenarios.fairness import (
-    ANSWER_IN_GRACES,
     BRIEF_IN_GRACES,
     CALM_IN_GRACES,
     LONG_HOLD_IN_GRACES,
@@ -35,6 +34,7 @@ from winnow.trace.scenarios.fairness import (
     Faults,
     could_lose,
     excesses_of,
+    patience_in_graces,
     reconnects,
 )
 from winnow.trace.scenarios.kinds import undo_of
@@ -139,6 +139,13 @@ def unended_in(recording: Trace) -> dict[int, float]:
     }
 
 
+def is_an_answer(record: Record) -> bool:
+    """Whether this shows, after a host's move, that the controller has heard of it."""
+    if type(record) is not Message or record.dest < 0:
+        return False
+    return class_of(record.data) is MessageClass.WRITE
+
+
 def _end_us(run: Trace) -> int:
     end_us, violation = run.records[-1].time_us if run.records else 0, run.summary.violation
     if violation and violation.invariant != "crash":  # a line in a log leaves no record
@@ -214,7 +221,7 @@ class _Reader:
             self._held[position] = message
         elif message.fate is Fate.DELIVERED:
             self._note_announcement(message, message.time_us)
-        if self.moves and message.dest >= 0 and class_of(message.data) is MessageClass.WRITE:
+        if self.moves and is_an_answer(message):
             self.moves = [each for each in self.moves if each.told_us is None]
 
     def _note_announcement(self, message: Message, now_us: int) -> None:
@@ -268,7 +275,7 @@ class _Reader:
             if takes_its_port or could_lose(line, move.record.line):
                 is_held = any(it.source == move.record.line.switch for it in self._held.values())
                 told_us = move.told_us or (record.time_us if is_held else move.record.time_us)
-                share = (record.time_us - told_us) / (ANSWER_IN_GRACES * self._grace_us)
+                share = (record.time_us - told_us) / (patience_in_graces(line) * self._grace_us)
                 self._note(move.demand(_RACE if is_move else _BEFORE_A_FAULT), share)
 
     def _note_calm_before(self, move: _Move) -> None:

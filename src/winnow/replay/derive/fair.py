@@ -6,25 +6,30 @@ A host announces its move only once, and a correct controller may miss that whil
     a cut       the store starts again,  h1 moves            so they do if the lease is not yet back
 
 demands.py would refuse that cut, and the search would have to guess the wait again. So every plan
-keeps as much of the recorded time as trace/scenarios/fairness.py asks for.
+keeps as much of the recorded time as trace/scenarios/fairness.py asks for, and waits for the answer
+to a move before anything that could lose it.
 
 And a crash may end a recording while a channel is down, before the input that would have ended
 that. A build that does not crash must still get that input, so every plan has it.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from math import inf
 
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Extra
+from winnow.replay.demands import is_an_answer
 from winnow.replay.derive import limits
 from winnow.replay.derive.reading import Mark
+from winnow.replay.graph import Edge
 from winnow.replay.history import Habits
 from winnow.replay.plan import keeping_its_calm
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.fairness import Disturbance, Faults
+from winnow.trace.scenarios.fairness import Disturbance, Faults, could_lose, patience_in_graces
 from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.lines import Selector
 from winnow.trace.targets.target import Target
 
 # The crash may come so much later in a replay.
@@ -64,6 +69,38 @@ def with_calm_before_moves(
                     calmed[at] = replace(cues[at], calm_s=wait_s)
         faults.take(move, cue.line)
     return [*map(keeping_its_calm, calmed)]
+
+
+def answers_to_moves(
+    cues: Sequence[Cue],
+    edges: Sequence[Edge],
+    bursts: Sequence[list[Mark]],
+    recording: Trace,
+    habits: Habits,
+) -> Iterator[Edge]:
+    """Makes each input that could lose a move wait for the controller's answer to that, as far as
+    it did in the recording, unless one of the `edges` has it wait for an event already.
+    """
+    target, moves, marks = recording.header.target, list[int](), list[Mark]()
+    aimed = {each.line for each in edges if each.first and not (each.then or each.is_at_settle)}
+    waits_s = {it.line: it.seconds for it in edges if it.rule == "wait" and not it.is_at_settle}
+    for at, cue in enumerate(cues if not target.fuzz_finds_silent_hosts else ()):
+        if cue.number is None:
+            moves.clear()
+            continue
+        at_risk = [
+            it for it in moves if not cue.line.selector and could_lose(cue.line, cues[it].line)
+        ]
+        if at_risk and cue.number not in aimed:
+            marks, move = marks or _marks_of(cues, bursts), cues[at_risk[-1]]
+            first, last = marks[at_risk[-1]], marks[at]
+            is_answered = any(map(is_an_answer, recording.records[first.position : last.position]))
+            gap_s = inf if is_answered else (last.time_us - first.done_us) / 1e6
+            seconds = min(gap_s, patience_in_graces(cue.line) * habits.grace_s)
+            if limits.is_long_wait(gap_s, habits) and waits_s.get(cue.number, 0.0) < seconds:
+                write = Selector(move.line.switch, "to-switch", target.protocol.entry_write)
+                yield Edge("after", cue.number, move.number, first=write, seconds=seconds)
+        moves = [it for it in moves if it not in at_risk] + [at] * (cue.line.do == "host-move")
 
 
 def _marks_of(cues: Sequence[Cue], bursts: Sequence[list[Mark]]) -> list[Mark]:

@@ -16,7 +16,7 @@ from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.demands import unended_in
 from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.absent import with_victims_fitted
-from winnow.replay.derive.fair import recoveries_for, with_calm_before_moves
+from winnow.replay.derive.fair import answers_to_moves, recoveries_for, with_calm_before_moves
 from winnow.replay.derive.overlap import Overlap
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
@@ -126,6 +126,8 @@ class Planner:
         if any(each.beside in (START, *kept[:1]) for each in extras):
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
+        if not overlap:
+            edges += [*answers_to_moves(cues, edges, study.bursts, self._trace, study.habits)]
         cues, placed = with_edges(cues, edges, self._burst_of)
         cues = with_calm_before_moves(cues, study.bursts, self._trace, study.habits)
         extras += recoveries_for(cues, self._unended, self._trace.header.target)

@@ -34,8 +34,9 @@ from winnow.trace.violation import NAMED_BY_WORDS, Violation
 # All of these times are shares of the target's `grace`.
 # For so long after a fault of the controller, it may rightly miss a host's move.
 CALM_IN_GRACES = 1 / 3
-# A controller that does not answer a move has surely read its announcement after so long.
-ANSWER_IN_GRACES = 1 / 5
+# A controller that does not answer a move has read its announcement after the first of these times,
+# and has saved it or told its peers after the second.
+READ_IN_GRACES, ANSWER_IN_GRACES = 1 / 30, 1 / 5
 # With messages held for longer than this, a controller may call an election.
 LONG_HOLD_IN_GRACES = 1 / 20
 # A brief fault is seldom longer than this, and a controller may complain while it is.
@@ -148,6 +149,17 @@ def could_lose(line: Line, move: Line) -> bool:
     if line.do == "host-move":  # announcements from two switches may be read in either order
         return line.host == move.host and line.switch != move.switch
     return KINDS[line.do].upsets or line.switch == move.switch
+
+
+def patience_in_graces(line: Line) -> float:
+    """How long after an unanswered move this input may come, if it could lose that.
+
+    A fault of the calls between processes leaves the news with the replica that has read it, which
+    must send it again, just as it must after a `drop`.
+    """
+    is_between_processes = "channel" in KINDS[line.do].optional and line.switch is None
+    is_mild = is_between_processes and not KINDS[line.do].cuts_off
+    return READ_IN_GRACES if is_mild else ANSWER_IN_GRACES
 
 
 def network_needed_by(violation: Violation) -> NetworkNeed:
