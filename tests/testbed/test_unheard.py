@@ -138,8 +138,10 @@ def test_a_shortened_trace_with_racing_moves_is_no_hit_though_it_has_the_bug(
     replayer = Replayer(api.record(tmp_path, "ring:4", lines))
     assert replayer.attempt(Subsequence((0, 1, 2))).outcome == "reproduced"
     assert replayer.attempt(Subsequence((1, 2), orderings=())).outcome == "reproduced"
-    # With no orderings, the plan still awaits the answer. One that awaits another event does not.
-    assert replayer.attempt(Subsequence((0, 1, 2), orderings=())).orderings == 1
+    # A plan awaits the answer by itself, unless the move is aimed at another event.
+    for orderings, count in ((), 0), ((Edge("wait", 2, seconds=0.01),), 2):
+        fair = replayer.attempt(Subsequence((0, 1, 2), orderings=orderings))
+        assert (fair.outcome, fair.orderings) == ("reproduced", count)
     report = Edge("aim", 1, first=Selector(type="PACKET_IN"), seconds=0.01)
     raced = replayer.attempt(Subsequence((0, 1, 2), orderings=(report,)))
     assert (raced.outcome, raced.violation) == ("missed", None)

@@ -27,7 +27,13 @@ from winnow.replay.history import Habits
 from winnow.replay.plan import keeping_its_calm
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.fairness import Disturbance, Faults, could_lose, patience_in_graces
+from winnow.trace.scenarios.fairness import (
+    Disturbance,
+    Faults,
+    could_lose,
+    may_last,
+    patience_in_graces,
+)
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import Selector
 from winnow.trace.targets.target import Target
@@ -101,6 +107,15 @@ def answers_to_moves(
                 write = Selector(move.line.switch, "to-switch", target.protocol.entry_write)
                 yield Edge("after", cue.number, move.number, first=write, seconds=seconds)
         moves = [it for it in moves if it not in at_risk] + [at] * (cue.line.do == "host-move")
+
+
+def may_settle_instead(answers: Sequence[Edge], cues: Sequence[Cue], target: Target) -> bool:
+    """Whether a plain settle would do for each of these, which is simpler than an ordering. It does
+    before a move, unless it would end a `hold` or a `drop`, or be outlasted by a brief fault.
+    """
+    moves = {cue.number for cue in cues if cue.line.do == "host-move"}
+    are_lasting = all(may_last(cue.line, target) and not cue.line.selector for cue in cues)
+    return are_lasting and all(each.line in moves for each in answers)
 
 
 def _marks_of(cues: Sequence[Cue], bursts: Sequence[list[Mark]]) -> list[Mark]:

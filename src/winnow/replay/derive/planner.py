@@ -12,11 +12,16 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.attempt import Extra, Gap, Subsequence
 from winnow.replay.demands import unended_in
 from winnow.replay.derive import cuts, own_words, races, timers
 from winnow.replay.derive.absent import with_victims_fitted
-from winnow.replay.derive.fair import answers_to_moves, recoveries_for, with_calm_before_moves
+from winnow.replay.derive.fair import (
+    answers_to_moves,
+    may_settle_instead,
+    recoveries_for,
+    with_calm_before_moves,
+)
 from winnow.replay.derive.overlap import Overlap
 from winnow.replay.derive.pruning import Window, windows_of
 from winnow.replay.derive.reading import BurstReader, switches_named_by
@@ -30,7 +35,7 @@ from winnow.replay.roles import with_roles
 from winnow.replay.study import Study
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import ALL_PROCESSES, Line, Part
+from winnow.trace.scenarios.lines import ALL_PROCESSES, SETTLE, Line, Part
 from winnow.trace.scenarios.rounds import as_one_round
 from winnow.trace.scenarios.selecting import replica_of
 from winnow.trace.topologies.topology import Topology
@@ -127,7 +132,13 @@ class Planner:
             # Only a scenario's first line can say who wins the first election.
             edges = [edge for edge in edges if edge.line != START]
         if not overlap:
-            edges += [*answers_to_moves(cues, edges, study.bursts, self._trace, study.habits)]
+            answers = [*answers_to_moves(cues, edges, study.bursts, self._trace, study.habits)]
+            if not (edges or extras) and may_settle_instead(
+                answers, cues, self._trace.header.target
+            ):
+                extras = [Extra(each.line, SETTLE) for each in answers]
+            else:
+                edges += answers
         cues, placed = with_edges(cues, edges, self._burst_of)
         cues = with_calm_before_moves(cues, study.bursts, self._trace, study.habits)
         extras += recoveries_for(cues, self._unended, self._trace.header.target)
