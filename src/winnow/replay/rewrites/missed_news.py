@@ -16,6 +16,7 @@ from winnow.replay.learn.mishaps import Mishap
 from winnow.replay.rewrites.breaking import BrokenCall, NewCall, StoreTraffic
 from winnow.replay.rewrites.recording import FailedRun, PastInput, numbers_of
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
+from winnow.trace.scenarios.fairness import CALM_IN_GRACES
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Part, Selector
 
@@ -125,9 +126,9 @@ class _NewsFaults:
         # A replica hears the news only from the store if it gives up the switches that report it.
         switches = dict.fromkeys(each for it in (self._news, *during) for each in it.switches)
         aside = [Line("channel-reset", switch=each, replica=caller) for each in switches]
-        bystander = self._form(
-            "deaf-bystander", deaf, [*aside, replace(SETTLE, wait_s=recording.moment_s)]
-        )
+        is_move = self._news.line.do == "host-move"
+        rest_s = round(CALM_IN_GRACES * recording.grace_s, 3) if is_move else recording.moment_s
+        bystander = self._form("deaf-bystander", deaf, [*aside, replace(SETTLE, wait_s=rest_s)])
         for office in recording.offices[:1] if recording.has_shares else ():
             yield replace(bystander, name="deaf-leader", part=Part(caller, logged=office))
         all_deaf = traffic.losing(traffic.announcements, *self._everyone, during=lines)

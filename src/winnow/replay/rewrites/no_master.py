@@ -9,11 +9,12 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from winnow.replay.graph import Edge
 from winnow.replay.learn.mishaps import Mishap
 from winnow.replay.rewrites.breaking import StoreTraffic, in_a_moment
 from winnow.replay.rewrites.recording import FailedRun
 from winnow.replay.rewrites.rewrite import Rewrite, after, before
-from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.lines import Line
 
 
 def forced_mishaps(recording: FailedRun) -> Iterator[Rewrite]:
@@ -33,10 +34,12 @@ def _forms_of(recording: FailedRun, mishap: Mishap) -> Iterator[Rewrite]:
     def form(name: str, line: Line, losing: list[Line], giving_way: list[int]) -> Rewrite:
         """What a backup has got wrong shows only once those ahead of it have given way."""
         resets = in_a_moment(recording, [replace(loss, replica=each) for each in giving_way])
-        outage = (replace(loss, do="channel-down"), SETTLE) if line is back else ()
+        outage = [replace(loss, do="channel-down")] if line is back else []
+        # A channel may not stay down through a settle, so a wait lets the loss be handled.
+        edges = tuple(Edge("wait", news.number, seconds=2 * recording.moment_s) for _ in outage)
         extras = *before(news.number, *outage), *after(news.number, *losing, *resets)
         part = recording.as_master_of(loss.switch, master)
-        return Rewrite(name, (news.number,), extras, (), (news.rewritten(line),), part=part)
+        return Rewrite(name, (news.number,), extras, edges, (news.rewritten(line),), part=part)
 
     if mishap.sort == "left":
         yield form("lost-requests", loss, traffic.losing(traffic.requests, master), [])
