@@ -107,7 +107,7 @@ class Receiver:
         self.delay_s = 0.0
         client = httpx.AsyncClient
         transport = httpx.MockTransport(self._answer)
-        monkeypatch.setattr(httpx, "AsyncClient", lambda: client(transport=transport))
+        monkeypatch.setattr(httpx, "AsyncClient", lambda **_: client(transport=transport))
 
     @property
     def bugs(self) -> Counter[str]:

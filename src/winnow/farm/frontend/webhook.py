@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from html import escape
 from http.cookiejar import DefaultCookiePolicy
+from typing import Any
 
 import httpx
 import msgspec
@@ -22,8 +23,10 @@ from winnow.farm.bugs.records import Bug, News
 from winnow.farm.config import Webhook
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.model.jobs import Job
+from winnow.farm.runtime.outside import settings_to_reach
 from winnow.farm.scheduling.peers import home_of
 from winnow.farm.storage.access.interface import StoreError
+from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +40,7 @@ async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: s
     """Runs until it is cancelled. `address` is the URL of this coordinator's pages."""
     pause_s = LOOK_EVERY_S
     accepted: set[str] = set()  # the keys of what was sent, even if the ledger does not say so yet
-    async with httpx.AsyncClient() as http:
+    async with httpx.AsyncClient(**await _once_reachable(webhook)) as http:
         # A cookie that cannot be sent back would stop every later post.
         http.cookies.jar.set_policy(DefaultCookiePolicy(allowed_domains=[]))
         while True:
@@ -54,6 +57,16 @@ async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: s
                 logger.exception("the webhook's news could not be worked out")
                 went_well = False
             pause_s = LOOK_EVERY_S if went_well else min(2 * pause_s, LONGEST_PAUSE_S)
+
+
+async def _once_reachable(webhook: Webhook) -> dict[str, Any]:
+    """A wrong setting of the machine holds up the news, and not the coordinator's other work."""
+    while True:
+        try:
+            return settings_to_reach(webhook.url)
+        except BadInputError as error:
+            logger.error("the webhook must wait: %s", error)
+        await asyncio.sleep(LONGEST_PAUSE_S)
 
 
 async def _announce(

@@ -18,6 +18,7 @@ import uvloop
 
 from winnow.farm.config import Identity
 from winnow.farm.runtime.tasks import TASK_FAILED
+from winnow.testbed.system import syscalls
 from winnow.trace.errors import BadInputError
 
 # The exit status of a node that cannot run as it is configured, and would fail in that way again.
@@ -129,7 +130,7 @@ class MemoryFiles(ExitStack):
         self.descriptors: list[int] = []
 
     def path_of(self, text: str) -> str:
-        descriptor = os.memfd_create("settings")
+        descriptor = syscalls.memfd_create("settings")
         self.callback(os.close, descriptor)
         self.descriptors.append(descriptor)
         os.write(descriptor, text.encode())

@@ -10,6 +10,8 @@ import httpx
 import msgspec
 from msgspec import Struct
 
+from winnow.farm.runtime.outside import settings_to_reach
+
 # Every issue that Winnow keeps has this label. Only the repository's own team can set a label.
 LABEL = "winnow"
 # If GitHub's rate limit asks for a longer pause than this, the command ends and says so.
@@ -85,7 +87,7 @@ class GitHub:
             "Accept": "application/vnd.github+json",
             "X-GitHub-Api-Version": "2022-11-28",
         }
-        self._http = httpx.Client(headers=headers, timeout=_TIMEOUT_S)
+        self._http = httpx.Client(headers=headers, timeout=_TIMEOUT_S, **settings_to_reach(api_url))
 
     def labelled_issues(self) -> list[Issue]:
         """Lists the open and the closed issues that have Winnow's label, oldest first."""

@@ -29,6 +29,7 @@ from winnow.farm.worker.left_traces import note_fuzzing, trace_left_in
 from winnow.farm.worker.limits import exceeded_limit, holds_more_than, is_littered
 from winnow.farm.worker.sandbox import LEAST_FREE_BYTES, TIGHT, Sandbox
 from winnow.testbed.processes.memory import MemoryWatch
+from winnow.testbed.system import syscalls
 from winnow.testbed.system.idleness import are_stopped
 from winnow.testbed.system.reaper import descendants
 from winnow.trace.outcome import Reason, RunOutcome, Trouble
@@ -330,7 +331,7 @@ class ChildHandle:
         has_namespace = self._sandbox.kind in TIGHT
         while has_namespace and self._first_process is None and self.is_alive and self.pid:
             with suppress(IndexError, ProcessLookupError):
-                self._first_process = os.pidfd_open(descendants(self.pid)[0])
+                self._first_process = syscalls.pidfd_open(descendants(self.pid)[0])
                 return
             await asyncio.sleep(_LOOK_FOR_FIRST_PROCESS_S)
 
@@ -339,7 +340,7 @@ class ChildHandle:
         first_process, self._first_process = self._first_process, None
         if first_process is not None:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(first_process, signal.SIGKILL)
+                syscalls.pidfd_send_signal(first_process, signal.SIGKILL)
             os.close(first_process)
         if self._process.returncode is None:
             with suppress(ProcessLookupError):

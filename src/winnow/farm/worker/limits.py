@@ -30,7 +30,7 @@ def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool
     """
     used = dict.fromkeys(JobLimits.__struct_fields__, 0)
     nameless = _nameless_files(pid) if is_thorough else ()
-    for resource, amount in chain(_processes(pid), _files(scratch, limits), nameless):
+    for resource, amount in chain(_processes(pid, limits), _files(scratch, limits), nameless):
         used[resource] += amount
         # Counting stops here, so a million files cost no more time than the limit allows.
         if used[resource] > (limit := getattr(limits, resource)):
@@ -64,15 +64,26 @@ def is_littered(limits: JobLimits, scratch: Path) -> bool:
     return False
 
 
-def _processes(pid: int) -> Iterator[tuple[str, int]]:
+def _processes(pid: int, limits: JobLimits) -> Iterator[tuple[str, int]]:
+    """The pages of programs and libraries are left out, since all replays share them."""
+    held_kb: dict[int, int] = {}
     for process in (pid, *descendants(pid)):
         with suppress(OSError):  # it has ended
-            for line in Path(f"/proc/{process}/status").read_bytes().splitlines():
-                # The pages of programs and libraries are left out, since all replays share them.
-                if line.startswith((b"RssAnon:", b"RssShmem:", b"VmSwap:")):
-                    yield "memory_bytes", 1024 * int(line.split()[1])
-                elif line.startswith(b"Threads:"):
-                    yield "threads", int(line.split()[1])
+            status = Path(f"/proc/{process}/status").read_bytes()
+            held_kb[process] = _sum_of(status, b"RssAnon:", b"RssShmem:", b"VmSwap:")
+            yield "threads", _sum_of(status, b"Threads:")
+    # That counts a page once for each fork that shares it. The true figure takes longer to read.
+    if 1024 * sum(held_kb.values()) > limits.memory_bytes:
+        for process in held_kb:
+            with suppress(OSError):
+                shares = Path(f"/proc/{process}/smaps_rollup").read_bytes()
+                if b"Pss_Anon:" in shares:
+                    held_kb[process] = _sum_of(shares, b"Pss_Anon:", b"Pss_Shmem:", b"SwapPss:")
+    yield "memory_bytes", 1024 * sum(held_kb.values())
+
+
+def _sum_of(table: bytes, *names: bytes) -> int:
+    return sum(int(line.split()[1]) for line in table.splitlines() if line.startswith(names))
 
 
 def _files(scratch: Path, limits: JobLimits) -> Iterator[tuple[str, int]]:

@@ -28,6 +28,7 @@ from typing import NoReturn
 from winnow.testbed.clock.shared_files import shared_among
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.processes.output import LINE_BUFFERS
+from winnow.testbed.system import syscalls
 from winnow.testbed.system.deaths import tracers_env
 from winnow.testbed.system.idleness import cpu_waits_s
 from winnow.testbed.system.poller import Poller
@@ -113,7 +114,7 @@ class SkippingClock:
         is_needed = not self._is_real_time or sets_speeds or notes_opened_files
         if not is_needed and (is_users_wish or not is_better_traced()):
             return
-        self._listing = os.memfd_create("opened-files")
+        self._listing = syscalls.memfd_create("opened-files")
         epoll, networks = self._poller.fileno(), "private" if has_private_networks else "shared"
         try:
             with self._far_end:

@@ -18,7 +18,7 @@ from pathlib import Path
 from winnow.testbed.clock.skipping import TIMEKEEPER, SkippingClock
 from winnow.testbed.processes.output import Output, with_line_buffers
 from winnow.testbed.processes.tethers import Tethers
-from winnow.testbed.system import reaper
+from winnow.testbed.system import reaper, syscalls
 from winnow.testbed.system.deaths import (
     WATCHED_VARIABLE,
     Death,
@@ -249,7 +249,7 @@ class Process:
         while self.deaths.dying:
             began_s = time.monotonic()
             with suppress(OSError):  # it has gone
-                self._await(end := os.pidfd_open(self.deaths.dying.pop(0)))
+                self._await(end := syscalls.pidfd_open(self.deaths.dying.pop(0)))
                 os.close(end)
             self.read_news()
             self.deaths.excused += filter(may_excuse, self.deaths.counted)

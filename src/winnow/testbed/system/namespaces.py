@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.system import keeper
+from winnow.testbed.system import keeper, syscalls
 from winnow.trace.outcome import Reason
 
 HOW_TO_ALLOW = (
@@ -55,7 +55,7 @@ class ForkedReaper:
         if self.has_ended:
             return
         ending = select.poll()
-        ending.register(process := os.pidfd_open(self.pid))
+        ending.register(process := syscalls.pidfd_open(self.pid))
         try:
             if not ending.poll(1000 * timeout):
                 raise subprocess.TimeoutExpired("the reaper", timeout)
