@@ -23,3 +23,20 @@ Of 33 fuzzed failures of Kestrel, Heron, Plover and Osprey on seeds 840001 to 84
 ## A wrong guess
 
 The first form gave a brief fault one limit, a third of `grace`. But the fuzzer now and then leaves one in force for 1.5 times `grace`, and some stronger faults wait until the controller has noticed. So the lower limit holds only for a violation that comes while the fault is in force. Once it has ended, the controller must recover.
+
+Refusing alone also made results worse. Kestrel's `tenth-move` went from 10 events to 20 and 41, since its old results had moves that raced, and the search had to find an ordering for each pair. A plan now parts such moves itself. And the measure refused stronger faults on Plover and Osprey. Two of those were unfair, and were changed. The third resets a call to the store soon after a move, which does no more than a `drop` of the fuzzer's, so the rule was too strict.
+
+## Before and after
+
+The toys are `python -m bench.fair_hits --seeds 9002`: six bugs under seven kinds of invariant, with one core and 120 s for each search. The samples are 11 fuzzed failures of Kestrel, Heron, Plover and Osprey, with one core and 150 s each. They were audited by ten replays with idle time skipped. Other work loaded the machine throughout, so replays are counted, and not seconds.
+
+| | 8211b88c | Now |
+|---|---|---|
+| Toys: hits that fail the correct build | 54 of 166 | 0 of 205 |
+| Toys: good results | 15 of 38 | 36 of 38 |
+| Samples: hits that fail the correct build | not measured | 0 of 40 |
+| Samples: certified with a dozen events at most | 11 of 11 | 11 of 11 |
+| Samples: back in nine of ten replays | 11 of 11 | 8 of 8 that could be judged |
+| Samples: replays of all searches | 451 | 434 |
+
+The two other toys had no result in time. Their bug comes in every second life, and their invariant takes all of `grace` in each round. Of the 15 replays that audited Osprey's three results, 5 hit, none missed, and 10 were inconclusive while the machine was overloaded. The samples' figures are no blind test, since the changes above were made for some of those very failures, and were measured as they were made. Gannet, Tern, the gRPC samples, Faucet, OVN and 400 switches were not measured.

@@ -8,7 +8,7 @@
 
 **Fix.** `network_needed_by` in `trace/scenarios/fairness.py` keeps it for every invariant of the user's, and for `never`. A crash or an exception still gets a small network, since most need no large one and a large one is slow. But a fault there may not take the last switch, or a switch's last neighbour, unless it does so in the whole network too.
 
-**What is left.** A controller that rightly exits when fewer than, say, three spines are left can still be blamed on a small network. Nothing outside shows such a limit. `--no-topology` avoids it.
+**What is left.** A controller that rightly exits when fewer than, say, three spines are left can still be blamed on a small network. Nothing outside shows such a limit. `--no-topology` avoids it, and `test_a_crashs_result_is_not_one_that_only_its_small_network_causes` is expected to fail.
 
 **Test.** The `spines` cases of `tests/bench/test_fair_hits.py`.
 

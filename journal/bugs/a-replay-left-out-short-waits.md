@@ -11,3 +11,5 @@
 **What was not chosen.** To play a whole trace a second time after each miss. That would double the cost of every clean replay.
 
 **Test.** `test_a_whole_replay_keeps_even_the_fuzzers_shortest_waits` in `tests/replay/test_rules.py`.
+
+**What is left.** That toy dies 60 reports after the harm, so its cause has some 30 inputs. Of three searches with 50 s on a shared core, one certified 35 inputs, and two had no result yet.

@@ -1,6 +1,10 @@
+from pathlib import Path
+
 import networkx as nx
 import pytest
 
+from tests.minimize.toy import failure, make_target
+from winnow import api
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Topology
@@ -97,3 +101,10 @@ def test_a_link_with_equal_ways_round_gets_more_routes_than_there_are_ways(spine
     kept = network.fewest([*lines, Line("link-down", a=dead, b=host.switch)])
     homes = {each.switch for each in topology.hosts if each.tenant == host.tenant} & kept
     assert len(homes - {host.switch}) == 2 * spines - 2
+
+
+@pytest.mark.xfail(strict=True, reason="nothing outside shows how many switches a controller needs")
+def test_a_crashs_result_is_not_one_that_only_its_small_network_causes(tmp_path: Path) -> None:
+    code = "def react(switch): assert len(names) > 10 and switch != 3"
+    result = api.minimize(failure(tmp_path, make_target(tmp_path / "toy", code), 2, "mesh:16"))
+    assert len(result.header.topology.switches) > 10

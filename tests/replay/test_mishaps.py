@@ -31,7 +31,9 @@ from winnow.replay.recorded_bug import Likeness, RecordedBug
 from winnow.replay.rewrites.catalogue import rewrites_of
 from winnow.replay.words import describe_event
 from winnow.trace.events import Fate, Message, Outcome, Trace
+from winnow.trace.scenarios.fairness import excesses_of
 from winnow.trace.scenarios.lines import SETTLE, Line, Part, Selector
+from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Hop, Witness
 
@@ -201,6 +203,14 @@ def test_a_place_that_was_left_behind_becomes_a_lost_request_of_the_switchs_mast
     assert (reset.replica, reset.channel, reset.wait_s) == (0, "sql", MOMENT_S)
     assert reset.orderings[0].then == Selector(sender=0, channel="sql", sender_process="agent")
     assert story.plans["lost-requests"].part == Part(0, master_of=3)
+
+
+def test_no_stronger_fault_leaves_a_channel_down_through_a_settle() -> None:
+    story = _deaf().at_rest().do(SETTLE, DOWN)
+    story.ending_in(*NO_MASTER)
+    lines = [cue.line for cue in story.plans["deaf-to-a-return"].cues]
+    assert any(line.do == "channel-down" for line in lines)
+    assert not excesses_of(lines, Target("made-up", ("true",), replicas=3))
 
 
 def test_a_switch_with_no_master_gets_no_fault_that_breaks_several_replicas_calls() -> None:
