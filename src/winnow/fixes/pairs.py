@@ -227,14 +227,14 @@ class PairedReplays:
         """Says whether this replay, of a minimized trace with its timing varied, shows a mistake
         that no failure of the unvaried trace showed. If so, it may have met another bug.
         """
-        return self.result is not None and _is_unlike(self.result.old, attempt)
+        return self.result is not None and is_unlike(self.result.old, attempt)
 
     def _as_counted(self, attempt: Attempt) -> Attempt:
         # A neighbour's hit is put down to another bug only if the old build has that one there too.
         # Otherwise it may be the same bug, showing in a new way.
         if self.is_unlike_the_result(attempt):
             others = [*filter(self.is_unlike_the_result, self.old)]
-            if others and not _is_unlike(others, attempt):
+            if others and not is_unlike(others, attempt):
                 return replace(attempt, outcome="missed")
         return evidence.unless_blind(attempt, self.violation.invariant)
 
@@ -260,7 +260,7 @@ def hits_among(attempts: list[Attempt]) -> list[Attempt]:
     return [each for each in attempts if each.outcome == "reproduced"]
 
 
-def _is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
+def is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
     usual, seen = [each.diagnosis for each in hits if each.diagnosis], hit.diagnosis
     return seen is not None and bool(usual) and all(difference(each, seen) for each in usual)
 

@@ -83,6 +83,7 @@ class VariedTrace:
 
     name: str
     decoded: Trace
+    is_a_search: bool = False  # it may be unfair to the controller (searches.py)
     blob = None
 
     @property

@@ -95,3 +95,11 @@ def test_the_old_builds_crash_in_an_upgrade_is_not_held_against_the_new_one(tmp_
     assert bug_of(_record(new, lines, "--upgrade-from", old)) == bug
     as_json("fixed", bug, "--target", new, *QUICKLY)
     assert [(it["bug"], it["is_closed"]) for it in as_json("bugs")["bugs"]] == [(bug, True)]
+
+
+def test_a_night_does_not_close_a_bug_that_now_needs_one_more_change_of_a_link(
+    tmp_path: Path,
+) -> None:
+    bug = bug_of(record_cuts(toy_target(tmp_path / "v1", "crash"), tmp_path / "v1.trace", (1, 2)))
+    (known,) = _night(toy_target(tmp_path / "v2", "second-link"), status=1)["known"]
+    assert (known["bug"]["bug"], known["finding"]) == (bug, "still-there")

@@ -190,6 +190,7 @@ def answer_by_the_truth(made: Project, monkeypatch: pytest.MonkeyPatch) -> Proje
     monkeypatch.setattr(FarmReplays, "run", made.run)
     monkeypatch.setattr(known_bugs, "BUGS_AT_ONCE", 1)  # the storage in memory has no locks
     monkeypatch.setattr(known_bugs, "check_build", made.check_build)
+    monkeypatch.setattr(known_bugs, "after_a_search", lambda report, *_: report)
     monkeypatch.setattr(fixes, "connect", lambda: made.client)
     monkeypatch.setattr(made.client, "farm", lambda: SimpleNamespace(workers=1))
     return made

@@ -3,8 +3,9 @@
 import math
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -100,6 +101,7 @@ def fixed(
     from winnow.fixes.clearing import Pace, as_judged_in, check_build
     from winnow.fixes.comparable import comparable_build
     from winnow.fixes.replaying import LocalReplays, original_of
+    from winnow.fixes.searches import after_a_search
     from winnow.trace.file import read_trace_bytes
 
     began_s, deadline_s = time.monotonic(), deadline_after(max_seconds)
@@ -133,10 +135,15 @@ def fixed(
         is_hurried = is_worth_hurrying(site, recorded)
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
-    seconds = time.monotonic() - began_s
-    if known is not None:
+    search = partial(after_a_search, traces=traces.found, build=judged, site=site)
+    if known is None:
+        finding = search(finding)
+    else:
         judged = as_judged_in(finding, judged)
-        finding = _tell_the_farm(known, finding, target, judged, current, target_path, deadline_s)
+        finding = _tell_the_farm(
+            known, finding, target, judged, current, target_path, deadline_s, search
+        )
+    seconds = time.monotonic() - began_s
     write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     result = {
         **msgspec.structs.asdict(finding),
@@ -325,16 +332,17 @@ def _tell_the_farm(
     is_current: bool = False,
     checkout: Path | None = None,
     deadline_s: float = math.inf,
+    search: Callable[[FixReport], FixReport] = lambda finding: finding,
 ) -> FixReport:
     """Records on the farm whether a build has fixed the bug. If that fails, it warns.
 
     `known` is the record whose traces were checked, and other failures may have joined it since. A
     fix is recorded only once those have been replayed too, which takes a token that may submit.
-    Returns the finding, which those replays may have overturned.
+    Then comes the `search` for it nearby. Returns the finding, which those may have overturned.
     """
     from winnow.farm.bugs.records import CheckRequest
     from winnow.farm.client import FarmError
-    from winnow.farm.rechecks.bug_traces import failing_jobs
+    from winnow.farm.rechecks.bug_traces import failing_jobs, has_open_look_alike
     from winnow.farm.rechecks.leftovers import NotFixedError, is_gone_by_its_own_road
 
     build, hits, cleared = build_of(target), failing_jobs(finding, known), [known.job]
@@ -344,6 +352,9 @@ def _tell_the_farm(
         try:
             if is_gone_by_its_own_road(finding):
                 cleared = _replay_others(client, known, finding, judged or target, deadline_s)
+                if not has_open_look_alike(client, known):
+                    finding = told = search(finding)
+                    hits = failing_jobs(finding, known)
                 if not cleared:
                     return finding
         except NotFixedError as error:

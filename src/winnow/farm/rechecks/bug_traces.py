@@ -118,6 +118,13 @@ def failing_jobs(report: FixReport, bug: Bug) -> list[str]:
     return sorted({it.source.job or bug.job for it in report.comparisons if it.new.reproduced})
 
 
+def has_open_look_alike(client: Client, bug: Bug) -> bool:
+    """Whether another open bug has its kind of violation. A search for this one would find that."""
+    own = client.bug(bug.bug).bug.bug
+    others = (each for each in client.bugs().bugs if each.bug != own and each.state != "unsorted")
+    return any(each.group == bug.group and not each.is_closed for each in others)
+
+
 def fetch_bundles(client: Client, traces: Iterable[FailingTrace]) -> None:
     """Downloads the large builds that these traces name, so that they can be replayed here.
 

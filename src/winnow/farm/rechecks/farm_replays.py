@@ -113,7 +113,8 @@ class FarmReplays:
         answers = {replace(request, times=1): attempts for request, attempts in made.items()}
         attempts = [answers[each].pop(0) for each in wanted]
         for order, attempt in zip(orders, attempts, strict=True):
-            if order.build and not order.is_control and _others_in(attempt):
+            is_fair = not (isinstance(order.trace, VariedTrace) and order.trace.is_a_search)
+            if order.build and is_fair and not order.is_control and _others_in(attempt):
                 self._note_met(attempt, order.trace.cover.header.target, order.build)
         return attempts
 

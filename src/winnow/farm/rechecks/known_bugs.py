@@ -34,7 +34,12 @@ from winnow.farm.intake.shapes import (
     ReplayedBug,
 )
 from winnow.farm.model.jobs import CHECK_WITHIN_S
-from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, failing_jobs, traces_of_bug
+from winnow.farm.rechecks.bug_traces import (
+    MOST_OTHER_SHAPES,
+    failing_jobs,
+    has_open_look_alike,
+    traces_of_bug,
+)
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.rechecks.leftovers import (
     NotFixedError,
@@ -51,6 +56,7 @@ from winnow.fixes.comparable import misfit
 from winnow.fixes.judging import judged_by, run_under_each_judge
 from winnow.fixes.replaying import ReplayOrder, TracesOfBug
 from winnow.fixes.reports import FixReport, Verdict
+from winnow.fixes.searches import after_a_search
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import decode_build
 from winnow.trace.targets.projects import is_one_project
@@ -227,7 +233,11 @@ class KnownBugs:
             told, cleared = "", []
             found = found._replace(jobs=[*found.jobs, *error.jobs])
         if report.verdict == "fixed":
-            found = found._replace(jobs=cleared)
+            if not (bug.is_closed or has_open_look_alike(client, bug)):
+                both = traces_of_bug(client, bug, with_original=True, other_shapes=0)
+                report = after_a_search(report, TracesOfBug(both).found, self._target, site)
+            jobs = cleared if report.verdict == "fixed" else [bug.job]
+            found = _Found(report.verdict, report.reason, jobs)
         elif (rest := client.bug(bug.bug).bug).shapes < bug.shapes:
             return self._recheck(replace(due, bug=rest), site)
         return found._replace(reason=f"{found.reason}. {told}".rstrip(". "))
