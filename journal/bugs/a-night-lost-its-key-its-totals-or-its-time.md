@@ -6,8 +6,8 @@
 
 **Cause.** Only judged runs kept a key. A request held a record whose totals had been replaced since, and took that for a loss. Each check had 20 minutes from the moment when it was queued.
 
-**Fix.** Runs in which the build was at fault keep the key too. Totals that are missing are looked for under the latest record. The replays of known bugs have as long as the night.
+**Fix.** Any run that was begun keeps the key, whatever became of it. Totals that are missing are looked for under the latest record. The replays of known bugs have as long as the night.
 
-**Test.** `test_a_night_whose_build_never_started_keeps_its_key`, `test_a_report_that_has_an_outdated_record_does_not_lose_its_nights_totals` and `test_a_known_bugs_replays_have_as_long_as_the_night`.
+**Test.** `test_a_night_that_has_judged_no_run_keeps_its_key`, `test_a_report_that_has_an_outdated_record_does_not_lose_its_nights_totals` and `test_a_known_bugs_replays_have_as_long_as_the_night`.
 
-**Cost.** A night with `--count` waits for a slow check for up to its `--hours`. A night that had no worker, or was cancelled before its first run, still gives up its key.
+**Cost.** A night with `--count` waits for a slow check for up to its `--hours`. A night that had no worker, or was cancelled before its first run, still gives up its key, so that the same command can try again.

@@ -242,10 +242,10 @@ def test_a_known_bugs_replays_have_as_long_as_the_night(
     assert 5 * CHECK_WITHIN_S < left_s[0] < math.inf
 
 
-def test_a_night_whose_build_never_started_keeps_its_key(project: Project) -> None:
+def test_a_night_that_has_judged_no_run_keeps_its_key(project: Project) -> None:
     project.end(night := project.start(V1, NightTerms(), "key"))
-    job = project.client.status(night).with_night(faulty_runs=4)
-    project.save(replace(job, version=job.version + 1))
+    job = project.client.status(night).with_night(tried_runs=6)
+    project.save(replace(job, state="failed", version=job.version + 1))
     assert project.start(V1, NightTerms(), "key") == night
 
 

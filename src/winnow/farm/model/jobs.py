@@ -212,6 +212,7 @@ class Night(Struct, frozen=True, kw_only=True):
     situations: int = 0
     failures: int = 0  # its failing traces
     faulty_runs: int = 0  # in which the build did not start or finish; they are not among `runs`
+    tried_runs: int = 0  # by its verdict: all that were begun, whatever became of them
     terms: NightTerms = NightTerms()
     checks: Checks | None = None  # if its request asked for them
     baseline: Baseline | None = None  # an earlier release stored none
@@ -416,8 +417,12 @@ class Job(Struct, frozen=True, kw_only=True):
 
     @property
     def may_be_rejoined(self) -> bool:
-        """Whether this night keeps its key, which one that has ended with no run does not."""
-        return self.is_open or bool(self.night and (self.night.runs or self.night.faulty_runs))
+        """Whether this night keeps its key. One that no worker has tried gives it up."""
+        night = self.night
+        if self.is_open or night is None:
+            return self.is_open
+        has_tried = night.tried_runs and self.state != "cancelled"
+        return bool(night.runs or night.faulty_runs or has_tried)
 
     def part(self, **fields: Any) -> "Job":
         """A record with these fields for a part of this night, with its team and its build."""

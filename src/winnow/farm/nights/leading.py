@@ -231,7 +231,7 @@ class Nights:
         """Creates the job for a night of fuzzing.
 
         The same `key` returns the same job again, so that a request can safely be repeated. A new
-        job is made only if the earlier one ended without a single run that passed or failed.
+        job is made only if the earlier one had no worker, or was cancelled before its first run.
         `claiming` keeps the key from other kinds of request (see `Frontend.claiming`).
         `to_check` is the night's build, if known bugs are to be replayed on it.
         """
@@ -247,7 +247,8 @@ class Nights:
             job = self._catalog.get(job_id)
             if job is None:
                 break
-            if job.may_be_rejoined:
+            # Earlier releases let further nights give up their keys.
+            if job.may_be_rejoined and not self._catalog.get(night_id_for(key, attempt + 1)):
                 for name, earlier in job.night.plans.items() if job.night else ():
                     if await holds_the_same(blobs, earlier, packed.get(name, b""), CampaignPlan):
                         plans[name] = earlier
@@ -418,6 +419,7 @@ class Nights:
         runs = report.clean_runs + report.outcomes.runs.get(Reason.VIOLATION, 0)
         faulty_runs = report.outcomes.runs.get(Reason.BUILD_AT_FAULT, 0)
         job = job.with_night(runs=max(night.runs, runs), faulty_runs=faulty_runs)
+        job = job.with_night(tried_runs=report.outcomes.total)
         if not is_late:  # or else its command may have ended without hearing of the late ones
             job = job.with_night(bugs=ids_of(bug for bug, _ in report.bugs))
         fails_again = report.verdict and report.verdict.name == "failed"
