@@ -143,3 +143,11 @@ def test_a_merged_bug_is_closed_only_if_each_part_was(
         project.client.note_check(job, FixCheck("fixed", "v2", "", "2" * 64, is_current))
     merged = project.client.merge(one, other)
     assert (merged.state, merged.is_closed) == ("fixed", are_both_closed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a true fix looks just the same")
+def test_an_old_build_whose_age_nothing_shows_does_not_make_a_bug_fixed(project: Project) -> None:
+    project.night(V1)
+    job = project.fail(V1, "a1")
+    project.check_fix(job, build("last year's"))
+    assert project.bug(job).state != "fixed"
