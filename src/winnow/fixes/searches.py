@@ -18,6 +18,7 @@ replay adds nothing to the confidence of a pass.
 """
 
 import re
+import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -55,9 +56,16 @@ Value = TypeVar("Value")
 
 
 def after_a_search(
-    report: FixReport, traces: Sequence[FailingTrace], build: Target, site: ReplaySite
+    report: FixReport,
+    traces: Sequence[FailingTrace],
+    build: Target,
+    site: ReplaySite,
+    deadline_s: float,
 ) -> FixReport:
-    """Amends the report of a check. `traces` are those that it had, the result first."""
+    """Amends the report of a check. `traces` are those that it had, the result first.
+
+    `deadline_s` is the site's, on the monotonic clock.
+    """
     if report.verdict != "fixed" or not traces or traces[0].cover.header.target.upgrade_from:
         return report
     result, judged = traces[0], as_judged_in(report, build)
@@ -70,7 +78,7 @@ def after_a_search(
     lost = copies
     for _ in range(PATIENCE):
         made |= zip(lost, site.run([ReplayOrder(each, judged) for each in lost]), strict=True)
-        if not (lost := [each for each in lost if _was_lost(made[each])]):
+        if not (lost := [each for each in lost if _was_lost(made[each], deadline_s)]):
             break
     hits = [
         (copy, attempt)
@@ -95,11 +103,10 @@ def after_a_search(
     return report
 
 
-def _was_lost(attempt: Attempt) -> bool:
+def _was_lost(attempt: Attempt, deadline_s: float) -> bool:
     """Whether the machine or the time has kept it from a verdict, and not the copy itself."""
-    is_unmade = not attempt.has_run and attempt.cause is None
     is_short = attempt.was_starved or attempt.has_run_short or attempt.cause is Reason.OVERLOADED
-    return attempt.outcome == "inconclusive" and (is_unmade or is_short)
+    return attempt.outcome == "inconclusive" and (is_short or time.monotonic() >= deadline_s)
 
 
 def _copies_of(result: Trace, switches: Collection[int]) -> Iterator[tuple[str, Trace]]:
@@ -145,7 +152,7 @@ def _renumbered(value: Value, numbers: Mapping[int, int], name: str = "") -> Val
         fields = asdict(value).items()
         changed = replace(value, **{it: _renumbered(held, numbers, it) for it, held in fields})
     elif type(value) is tuple:
-        changed = tuple(_renumbered(each, numbers, name) for each in value)
+        changed = tuple(_renumbered(each, numbers, name) for each in changed)
     elif isinstance(value, int) and name in _NUMBERS:
         changed = numbers.get(value, value)
     elif isinstance(value, str) and name in _WORDS and (place := _PLACE.fullmatch(value)):

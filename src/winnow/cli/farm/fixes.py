@@ -135,7 +135,9 @@ def fixed(
         is_hurried = is_worth_hurrying(site, recorded)
     pace = Pace(is_hurried, progress.expect)
     finding = check_build(traces, judged, site, assurance, pace, deadline_s - time.monotonic())
-    search = partial(after_a_search, traces=traces.found, build=judged, site=site)
+    search = partial(
+        after_a_search, traces=traces.found, build=judged, site=site, deadline_s=deadline_s
+    )
     if known is None:
         finding = search(finding)
     else:

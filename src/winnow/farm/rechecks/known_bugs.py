@@ -235,7 +235,9 @@ class KnownBugs:
         if report.verdict == "fixed":
             if not (bug.is_closed or has_open_look_alike(client, bug)):
                 both = traces_of_bug(client, bug, with_original=True, other_shapes=0)
-                report = after_a_search(report, TracesOfBug(both).found, self._target, site)
+                report = after_a_search(
+                    report, TracesOfBug(both).found, self._target, site, site.deadline_s
+                )
             jobs = cleared if report.verdict == "fixed" else [bug.job]
             found = _Found(report.verdict, report.reason, jobs)
         elif (rest := client.bug(bug.bug).bug).shapes < bug.shapes:
