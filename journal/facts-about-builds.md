@@ -10,9 +10,10 @@ Checks of 8211b88c found some twenty wrong answers in an ordinary week with bran
 |---|---|---|
 | 8211b88c | 300 | 123 |
 | This design, as first written | 960 | 30, of which 17 were a true fix that stayed open for one more night, and 13 were the oracle's own mistakes |
+| With those mended | 2,000 | 5: three fixes that stayed open and one night that was unjudged, all beside an overlapping night, and one mistake of the oracle |
 | This design | 2,000 | 0 |
 
-The oracle leaves one question open: whether a bug that has been merged or split is new under `--fail-on new`. Its replays never miss.
+The oracle leaves one question open: whether a bug that has been merged or split, or that only a repeated command has reported, is new under `--fail-on new`. Its replays never miss.
 
 ## The design
 

@@ -11,7 +11,7 @@ been told by earlier verdicts. Causes with one initial look alike, and so share 
 import random
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import pytest
@@ -57,6 +57,7 @@ class Night:
     fail_on: Literal["any", "new"]
     closed: set[str]  # the jobs of the bugs that had been closed when it began
     known: set[str]  # the jobs of the results that there were by then
+    shown: set[str] = field(default_factory=set)  # those of the bugs that its verdict reported
 
 
 class Team:
@@ -68,7 +69,8 @@ class Team:
         self.current = self.head
         self.have_been_current = {self.head}
         self.results: dict[str, Version] = {}  # by job: the build in which it was recorded
-        self.regrouped: set[str] = set()  # the jobs that have been in a merge or a split
+        # The jobs that have been in a merge or a split, or that only a rereading has reported.
+        self.of_unclear_age: set[str] = set()
         self.reported: set[str] = set()  # by the night that ended last, or before it
         self.open: list[Night] = []
         self.ended: list[Night] = []
@@ -197,7 +199,8 @@ class Team:
         self._judge_closings(night, entries)
         shown = {bug.bug for bug, _ in self.client.night(night.job).bugs}
         reported = (job for bug, jobs in entries.items() if bug.bug in shown for job in jobs)
-        self.reported = {*(version.baseline or ()), *reported}
+        night.shown = {*reported}
+        self.reported = {*(version.baseline or ()), *night.shown}
         self.ended.append(night)
 
     def reread(self) -> None:
@@ -208,7 +211,11 @@ class Team:
         assert self.project.begin(night.version.target, night.fail_on, night.key) == night.job
         self._finish_checks(self.project.check(night.job))
         assert self._entries() == before, "to read a night has changed a bug"
-        verdict = self.client.night(night.job).verdict
+        report = self.client.night(night.job)
+        verdict, shown = report.verdict, {bug.bug for bug, _ in report.bugs}
+        # It has now reported these too, but only to the nights that take it for their baseline.
+        late = (job for bug, jobs in before.items() if bug.bug in shown for job in jobs)
+        self.of_unclear_age |= {*late} - night.shown
         assert verdict is not None
         if not self._has(night.version, {*self.results}):
             assert is_clean(verdict), "a correct build's night has changed its verdict"
@@ -228,7 +235,7 @@ class Team:
             is_back = not night.closed.isdisjoint(jobs)
             must_fail = night.fail_on == "any" or is_back or baseline.isdisjoint(jobs)
             # The oracle does not say which of a regrouped bug's ids and past are its own.
-            is_open_question = night.fail_on == "new" and not self.regrouped.isdisjoint(jobs)
+            is_open_question = night.fail_on == "new" and not self.of_unclear_age.isdisjoint(jobs)
             if bug.muted:
                 assert bug.bug not in alarms, "a muted bug fails a night"
                 may_fail |= bool(self.client.bug(bug.bug).beyond_mute)
@@ -251,7 +258,7 @@ class Team:
         parents = {parent for bug in entries for parent in bug.split_from}
         for bug, jobs in entries.items():
             if bug.merged or bug.split_from or bug.bug in parents:
-                self.regrouped |= jobs
+                self.of_unclear_age |= jobs
 
     def judge_the_list(self) -> None:
         self._note_regroupings()

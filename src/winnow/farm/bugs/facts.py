@@ -119,14 +119,16 @@ class BuildFacts:
 
     def unmet_needs(
         self, failures: Iterable[Failure], build: Build, began_unix_s: float, since_unix_s: float
-    ) -> set[_Need]:
+    ) -> dict[_Need, str]:
         """What a night has yet to see clean on its build, before that is free of these failures.
+
+        Each need comes with the job of the first failure that has it.
 
         Only the replays that were made after `since_unix_s` count. Failures may go on coming from
         other builds for as long as the night lasts. So of those that have come since it began, it
         needs only one result for each road and build, and the next night replays the rest.
         """
-        needs, met = set[_Need](), set[_Need]()
+        needs, met = dict[_Need, str](), set[_Need]()
         for failure in failures:
             job, pile = (failure.job,), (self._pile_of[failure.job],)
             road = (failure.shape,) if failure.shape else pile
@@ -135,9 +137,11 @@ class BuildFacts:
             passes = (it for it in self._passes_of(failure) if it.unix_s >= since_unix_s)
             if any(each.told.digest == build.digest for each in passes):
                 met |= {job, pile, road, road_of_build}
-            elif failure.submitted_unix_s > began_unix_s:
-                needs |= {pile, road_of_build}
+                continue
+            if failure.submitted_unix_s > began_unix_s:
+                own = {pile, road_of_build}
             else:
-                is_retired = self.retired_unix_s(failure) <= began_unix_s
-                needs |= {pile, road} if is_retired else {job}
-        return needs - met
+                own = {pile, road} if self.retired_unix_s(failure) <= began_unix_s else {job}
+            for need in own:
+                needs.setdefault(need, failure.job)
+        return {need: first for need, first in needs.items() if need not in met}

@@ -432,7 +432,9 @@ class Sorter:
         summary, asked = self._summary(bug), (build, began_unix_s, since_unix_s)
         if asked not in summary.unmet_needs:
             needs = self.facts.unmet_needs(summary.failures, *asked)
-            summary.unmet_needs[asked] = digest(summary.bug.bug, sorted(needs)) if needs else ""
+            summary.unmet_needs[asked] = (
+                digest(summary.bug.bug, sorted(needs.items())) if needs else ""
+            )
         return summary.unmet_needs[asked]
 
     def groups_of(self, bug: str) -> set[str]:

@@ -59,6 +59,8 @@ def _needs_of(bug: Bug, night: Job, sorter: Sorter) -> str:
         is_asked |= bug.state == "fixed" and not checks.is_repeated
     elif needs := sorter.unmet_needs(bug.bug, night.build, began_unix_s, began_unix_s):
         return needs
+    else:  # an overlapping night's replays have cleared this build, and may not have closed the bug
+        is_asked |= not bug.is_closed and _may_fix(bug, night, sorter)
     return bug.bug if is_asked else ""
 
 
