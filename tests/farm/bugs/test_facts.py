@@ -160,6 +160,17 @@ def test_only_a_build_that_is_known_to_follow_the_fix_reopens_a_bug(
     assert project.night(other, "new").alarms and project.bug(job).state == "came-back"
 
 
+@pytest.mark.parametrize("label", ["v1", "5f6a7b8c9d"])
+def test_a_bug_is_back_if_a_check_finds_it_in_a_build_that_is_called_current(
+    project: Project, label: str
+) -> None:
+    job = project.fail(build("v1", "a1"), "a1")
+    project.night(build("v2"))
+    digest = build_of(build(label, "a1")).digest
+    check = CheckRequest("still-there", label, "", digest, is_current=True)
+    assert project.client.note_check(job, check, jobs=[job]).state == "came-back"
+
+
 def test_a_fix_on_a_branch_does_not_come_back_in_the_main_line(project: Project) -> None:
     job = project.fail(first := build("0a1b2c3d4e", "a1"), "a1")
     project.run_its_course(project.check(project.begin(first)))

@@ -53,6 +53,7 @@ class _Sighting(NamedTuple):
     result: str = ""  # its job, if that has a result
     is_of_an_upgrade: bool = False  # so the fault may be that of the build before
     is_aside: bool = False
+    is_current: bool = False  # its check says that this is the current build
     is_shown: bool = True  # False for a check that was made of its part before a merge
 
 
@@ -132,7 +133,9 @@ def _sightings(
         yield _Sighting(*times, each.build, pile, result or "", each.is_of_an_upgrade)
     for check in checks:
         if check.told.verdict == "still-there":
-            seen = _Sighting(check.unix_s, check.unix_s, check.build, pile)
+            seen = _Sighting(
+                check.unix_s, check.unix_s, check.build, pile, is_current=check.told.is_current
+            )
             yield seen._replace(is_aside=check.is_aside, is_shown=check.unix_s > merged_unix_s)
 
 
@@ -275,6 +278,8 @@ class _Course:
             return True
         if identity_of(build) == identity_of(fix.build):
             return None if seen.is_of_an_upgrade else True
+        if seen.is_current and fix.closes and fix.is_named:
+            return True
         night_unix_s = builds.last_night_unix_s(build)
         if (
             min(seen.recorded_unix_s, max(builds.appeared_unix_s(build), night_unix_s))
