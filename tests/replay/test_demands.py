@@ -8,6 +8,7 @@ from winnow.replay.attempt import Subsequence
 from winnow.replay.demands import FairnessJudge, demands_of
 from winnow.replay.derive.planner import Planner
 from winnow.replay.study import study_of
+from winnow.report.scenario import scenario_of
 from winnow.trace.events import (
     NO_CAUSE,
     Connection,
@@ -150,7 +151,7 @@ def test_a_brief_fault_that_a_crash_cut_short_is_ended_in_every_plan() -> None:
     recording = run_of(LINK, SETTLE, DOWN, 0.2)
     planner = Planner(recording, study_of(recording, Fingerprints()))
     lines = [cue.line for cue in planner.plan(Subsequence((1,), orderings=())).cues]
-    assert lines[:2] == [DOWN, replace(UP, wait_s=0.3)]
+    assert lines[:2] == [DOWN, replace(UP, wait_s=1.0)]
     assert not excess_of(recording, DOWN, 0.2, unplayed=(UP, SETTLE))
     assert excess_of(recording, DOWN, 0.2, unplayed=(SETTLE,))
     assert not planner.plan(Subsequence((0,))).extra_inputs
@@ -158,5 +159,28 @@ def test_a_brief_fault_that_a_crash_cut_short_is_ended_in_every_plan() -> None:
 
 def test_a_fault_that_a_person_has_let_last_may_last_in_every_replay() -> None:
     recording = run_of(DOWN, 2.0)
+    assert not Planner(recording, study_of(recording, Fingerprints())).plan(WHOLE).extra_inputs
+    assert not excess_of(recording, DOWN, SETTLE, 60.0)
+
+
+def cut_short(*steps: Step, unplayed: tuple[Line, ...]) -> Trace:
+    recording = run_of(*steps)
+    return replace(recording, summary=replace(recording.summary, unplayed=unplayed))
+
+
+@pytest.mark.parametrize("age_s", [0.1, 1.5, 3.9])
+def test_a_fault_ends_when_its_scenario_said_however_soon_the_crash_came(age_s: float) -> None:
+    up = replace(UP, wait_s=4.0)
+    recording = cut_short(DOWN, age_s, unplayed=(up,))
+    plan = Planner(recording, study_of(recording, Fingerprints())).plan(WHOLE)
+    assert [cue.line for cue in plan.cues][:2] == [DOWN, up]
+    assert scenario_of(recording, numbered=True)[:2] == [DOWN, up]
+    assert not excess_of(recording, DOWN, 3.9, unplayed=(UP, SETTLE))
+    assert excess_of(recording, DOWN, 8.0, unplayed=(UP, SETTLE))
+    assert excess_of(recording, DOWN, age_s, unplayed=(SETTLE,))
+
+
+def test_a_fault_that_its_scenario_did_not_end_gets_no_recovery() -> None:
+    recording = cut_short(DOWN, 0.1, unplayed=())
     assert not Planner(recording, study_of(recording, Fingerprints())).plan(WHOLE).extra_inputs
     assert not excess_of(recording, DOWN, SETTLE, 60.0)

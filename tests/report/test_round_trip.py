@@ -55,3 +55,15 @@ def test_a_test_on_switches_with_too_few_hosts_is_decided_by_the_other_invariant
         for invariants in ('"crash", "loop", "blackhole"', '"loop", "blackhole"')
     ]
     assert [bool(each.obstacle) for each in summaries] == [False, True]
+
+
+def test_a_crash_during_a_brief_fault_has_a_result_that_ends_the_fault(tmp_path: Path) -> None:
+    make_target(tmp_path, "def react(switch): assert len(selector.get_map()) > 8")
+    down, up = ({"do": f"channel-{it}", "switch": 1, "replica": 0} for it in ("down", "up"))
+    lines = [down, {"do": "link-down", "a": 4, "b": 5, "wait": 0.05}, up | {"wait": 0.4}]
+    recording = api.record(tmp_path, "ring:8", lines)
+    assert recording.summary.violation
+    for trace in (recording, api.minimize(recording)):
+        lines = _exported(trace)
+        assert "channel-up" in [line["do"] for line in lines]
+        assert api.record(tmp_path, "ring:8", lines).summary.violation

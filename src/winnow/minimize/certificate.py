@@ -32,6 +32,8 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
+from winnow.trace.scenarios.fairness import Faults
+from winnow.trace.scenarios.kinds import undo_of
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.rounds import rounds_in, undoing_of
 from winnow.trace.scenarios.selecting import renamed_line
@@ -433,7 +435,13 @@ def _check_plan(log: Trace, name: str, subsequence: Subsequence) -> None:
         f"{name} has other inputs or seeds than its plan",
     )
     kept, rewrites = set(subsequence.inputs), dict(subsequence.rewrites)
-    extras = Counter(_act_of(each.line) for each in subsequence.extras)
+    # Every plan ends the brief faults that the recording had no time to end.
+    faults = Faults(log.header.target)
+    for cue in plan.cues:
+        if cue.number is not None and cue.number in kept:
+            faults.take(cue.number, cue.line)
+    recoveries = filter(None, (undo_of(faults.in_force[number]) for number in faults.brief))
+    extras = Counter(map(_act_of, (*(each.line for each in subsequence.extras), *recoveries)))
     _require(
         len(dict(planned)) == len(planned)
         and all(act == _act_of(rewrites.get(at, act)) for at, act in planned)

@@ -42,6 +42,8 @@ from winnow.trace.scenarios.lines import SETTLE, Line
 
 # No two runs have the same timing, so a replay's share may be this much less than the recorded one.
 _LEAST_RATIO, _SLACK = 0.8, 0.05
+# A crash may come so much later in a replay.
+_CRASH_MARGIN, _CRASH_SLACK_S = 1.25, 0.05
 # Just to keep the recorded order, a replay holds messages for nearly this long (derive/limits.py).
 _HARMLESS_HOLD_IN_GRACES = 2 * LONG_HOLD_IN_GRACES
 
@@ -110,33 +112,55 @@ class FairnessJudge:
     def _recorded(self) -> dict[Demand, float]:
         recording = self._recording
         steps = [it for it in recording.records if type(it) is Input or type(it) is Settle]
-        numbers = unended_in(recording)
-        unended = (it.line for it in steps if type(it) is Input and it.number in numbers)
-        lines = [*(each.line for each in steps), *filter(None, map(undo_of, unended))]
+        recoveries = unended_in(recording).values()
+        lines = [*(each.line for each in steps), *(each.line for each in recoveries)]
         if plan := stored_plan(recording):
             lines = [cue.line for cue in plan.cues]
         excesses = excesses_of([*lines, SETTLE], self._target)
         excesses |= {each.replace(NEVER_ENDS, _LASTS) for each in excesses}
         shares = {demand: share.strict for demand, share in demands_of(recording).items()}
+        for each in recoveries:
+            demand = Demand(f"{each.fault} {_LASTS}")
+            share = BRIEF_IN_GRACES * self._target.check.grace_s / each.length_s
+            shares[demand] = min(shares.get(demand, 1.0), share)
         return shares | dict.fromkeys(map(Demand, excesses), 0.0)
 
 
-def unended_in(recording: Trace) -> dict[int, float]:
-    """If a violation ended a recording in the middle of a burst, returns the faults of that burst
-    that were presumably about to end, by their numbers, and for how many seconds each had lasted.
+class Recovery(NamedTuple):
+    """The input that was to end a brief fault, had a violation not ended the recording first."""
 
-    The fuzzer would have ended each. A person who has let one last for long may have meant that.
+    fault: str  # its name
+    line: Line
+    length_s: float  # of the fault
+
+
+def unended_in(recording: Trace) -> dict[int, Recovery]:
+    """Returns the recoveries that the last burst lacks, by the numbers of their faults.
+
+    A scenario says when each was due, if ever. The fuzzer would have ended each fault, and a crash
+    has the best chance to come again if that happens as late as is fair.
     """
     burst = takewhile(lambda each: type(each) is not Settle, reversed(recording.records))
     inputs = {it.number: it for it in reversed([*burst]) if type(it) is Input}
     faults, end_us = Faults(recording.header.target), _end_us(recording)
     for number, each in inputs.items():
         faults.take(number, each.line)
-    ages_s = {number: (end_us - inputs[number].time_us) / 1e6 for number in faults.in_force}
     brief_s = BRIEF_IN_GRACES * recording.header.target.check.grace_s
-    return {
-        n: it for n, it in ages_s.items() if it <= brief_s or recording.header.made_by == "fuzz"
-    }
+    unplayed, recoveries = recording.summary.unplayed, {}
+    for number, name in faults.brief.items():
+        began_us, line = inputs[number].time_us, undo_of(inputs[number].line)
+        age_s = (end_us - began_us) / 1e6
+        if line and unplayed is not None:
+            due_s = (inputs[max(inputs)].time_us - began_us) / 1e6
+            for coming in unplayed:
+                due_s += coming.wait_s
+                if (coming.do, coming.switch) == (line.do, line.switch):
+                    recoveries[number] = Recovery(name, line, max(due_s, age_s + _CRASH_SLACK_S))
+                    break
+        elif line and (age_s <= brief_s or recording.header.made_by == "fuzz"):
+            length_s = max(_CRASH_MARGIN * age_s + _CRASH_SLACK_S, brief_s)
+            recoveries[number] = Recovery(name, line, length_s)
+    return recoveries
 
 
 def is_an_answer(record: Record) -> bool:

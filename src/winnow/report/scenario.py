@@ -10,6 +10,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from winnow.minimize.certificate import read_certificate
+from winnow.replay.demands import unended_in
+from winnow.replay.derive.fair import recoveries_for
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import ReplayPlan, as_played, keeping_its_calm, stored_plan
 from winnow.replay.study import study_of
@@ -153,6 +155,9 @@ def _as_brief_as_replayed(lines: list[Line], quiet_s: float) -> list[Line]:
 def _as_written(trace: Trace) -> tuple[Cue, ...]:
     steps = [each for each in trace.records if type(each) is Input or type(each) is Settle]
     cues = [Cue(replace(each.line, alias=None), master=each.master) for each in steps[1:]]
+    inputs = [Cue(each.line, each.number) for each in steps if type(each) is Input]
+    if recoveries := [*recoveries_for(inputs, unended_in(trace), trace.header.target)]:
+        return (*cues, *(Cue(each.line) for each in recoveries), Cue(SETTLE))
     violation, wait_s = trace.summary.violation, 0.0
     if violation and violation.invariant in AT_ONCE and steps:
         last = steps[-1]

@@ -4,7 +4,7 @@ a scenario file, or from the fuzzer, which chooses them as the run goes on.
 
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import suppress
-from itertools import count
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Literal
 
@@ -231,6 +231,8 @@ def _record(
                     player.play_rounds(list(cues), opening.repeat or 1, opening.variant)
                 else:
                     player.play(cues)
+                    if isinstance(lines, list) and run.violation:
+                        run.unplayed = _rest_of_the_burst(lines, run.testbed.inputs)
             finally:
                 _tell_of_any_violation(run, out, options)
             if isinstance(source, Generator):
@@ -242,6 +244,13 @@ def _record(
         run.coverage.is_network_cut = bool(header.opening and header.opening.only)
         run.coverage.needs_input = not (header.opening or (isinstance(lines, list) and lines))
         return run.finish(on_verdict=on_verdict), played
+
+
+def _rest_of_the_burst(lines: list[Line], inputs: int) -> tuple[Line, ...]:
+    """The lines between the scenario's first `inputs` inputs and the settle that follows those."""
+    ends = [0, *(at + 1 for at, line in enumerate(lines) if line.do != "settle")]
+    rest = lines[ends[min(inputs, len(ends) - 1)] :]
+    return tuple(takewhile(lambda line: line.do != "settle", rest))
 
 
 def _tell_of_any_violation(run: Run, out: Path | None, options: Options) -> None:

@@ -93,6 +93,7 @@ class Run:
         self._is_late = False
         self._was_starved = False
         self.obstacle: RunOutcome | None = None  # what first kept the run from being judged
+        self.unplayed: tuple[Line, ...] | None = None  # see Summary
         self._failed_inputs = FailedInputs(testbed.options.may_fail)
         self._strain: Strain | None = None
         self._why_time_shows = ""  # known once it has stopped, if it has a violation
@@ -398,6 +399,7 @@ class Run:
             idle_invariants=coverage.without_work if self.violation else coverage.idle_invariants,
             crash_rules=crashes.RULES,
             ran_only_old_build=coverage.ran_only_old_build,
+            unplayed=self.unplayed,
             longest_outage_s=outage_s and round(outage_s, 2),
             commands=tuple(testbed.commands.items()),
             follows_probe=follows_probe,

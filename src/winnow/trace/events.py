@@ -186,6 +186,8 @@ class Summary(Struct, frozen=True):
     # Of two hosts whose path no input had touched. None if the run did not measure it.
     longest_outage_s: float | None = None
     ran_only_old_build: bool = False  # its replicas began as an old build, and none was upgraded
+    # A scenario's inputs that were still to come before its next settle, when the violation came.
+    unplayed: tuple[Line, ...] | None = None
 
     @property
     def outcome(self) -> RunOutcome:

@@ -19,7 +19,7 @@ from math import inf
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Extra
-from winnow.replay.demands import is_an_answer
+from winnow.replay.demands import Recovery, is_an_answer
 from winnow.replay.derive import limits
 from winnow.replay.derive.reading import Mark
 from winnow.replay.graph import Edge
@@ -34,12 +34,9 @@ from winnow.trace.scenarios.fairness import (
     may_last,
     patience_in_graces,
 )
-from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Selector
 from winnow.trace.targets.target import Target
-
-# The crash may come so much later in a replay.
-_CRASH_MARGIN, _CRASH_SLACK_S = 1.25, 0.05
 
 
 def with_calm_before_moves(
@@ -134,19 +131,22 @@ def _follows_events(cue: Cue) -> bool:
 
 
 def recoveries_for(
-    cues: Sequence[Cue], unended: Mapping[int, float], target: Target
+    cues: Sequence[Cue], unended: Mapping[int, Recovery], target: Target
 ) -> Iterator[Extra]:
-    """Yields the inputs that end a plan's brief faults, if the recording had no time to.
-
-    `unended` says for how many seconds each of those had lasted, by its number.
-    """
+    """Yields the inputs that end a plan's brief faults, if the recording had no time to."""
     inputs = {cue.number: cue.line for cue in cues if cue.number is not None}
     if unended.keys().isdisjoint(inputs):
         return
     faults = Faults(target)
     for number, line in inputs.items():
         faults.take(number, line)
-    brief = sorted(unended.keys() & faults.brief.keys())
-    for at, recovery in enumerate(filter(None, (undo_of(inputs[number]) for number in brief))):
-        wait_s = 0.0 if at else round(_CRASH_MARGIN * unended[brief[0]] + _CRASH_SLACK_S, 3)
-        yield Extra(next(reversed(inputs)), replace(recovery, wait_s=wait_s), is_after=True)
+    due_s, waited_s, since_s = {}, 0.0, 0.0
+    for cue in reversed(cues):
+        if cue.number in unended and cue.number in faults.brief:
+            due_s[cue.number] = max(unended[cue.number].length_s - since_s, 0.0)
+        if cue.number is not None:
+            since_s += cue.line.wait_s + sum(it.wait_s for it in cue.line.orderings)
+    for number in sorted(due_s, key=lambda it: (due_s[it], it)):
+        line = replace(unended[number].line, wait_s=round(due_s[number] - waited_s, 3))
+        yield Extra(next(reversed(inputs)), line, is_after=True)
+        waited_s = due_s[number]
