@@ -36,6 +36,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Tests on a slow machine](tests-on-a-slow-machine.md)
 - [Sound replays that were thrown away as frozen](a-session-shares-one-core.md)
 - [What one replay costs a one-core worker](cost-of-a-replay.md)
+- [Steering proves nothing](steering-proves-nothing.md)
 
 ## The search, and its results
 
@@ -83,6 +84,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [The page that says why it fails](why-it-fails.md)
 - [The pages of a bug](bugs/pages.md)
 - [The playbook half applied new secrets](bugs/the-playbook-half-applied-new-secrets.md)
+- [One rule for a fair test](one-rule-for-a-fair-test.md)
 
 ## Fuzzing and nights
 
@@ -139,6 +141,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Half a manual](half-a-manual.md)
 - [Tickets and pull requests](tickets-and-pull-requests.md)
 - [The farm stores facts, and does not guess history](facts-and-not-history.md)
+- [Facts about builds](facts-about-builds.md)
 
 ## Controllers to test on
 
@@ -175,6 +178,7 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [An independent check of packs, checkpoints and teams](a-check-of-packs-and-teams.md)
 - [Old machines that return together](old-machines-that-return-together.md)
 - [Cheaper small requests](cheaper-small-requests.md)
+- [Deleting only on proof](deleting-only-on-proof.md)
 
 ## The farm
 
@@ -226,6 +230,9 @@ Where an entry speaks of an independent check or of a reader, that is the projec
 - [Signing out ends a cookie](signing-out.md)
 
 See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
+- [Bounds for each client](bounds-for-each-client.md)
+- [One tree orders places, free workers and stops](one-tree-for-places-workers-and-stops.md)
+- [Shapes are compared with the last release](shapes-are-compared-with-the-last-release.md)
 
 ## The repository
 
@@ -992,3 +999,88 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Each node placed blobs by the zones in its own file](bugs/zones-did-not-travel.md)
 - [A result that repeats can take very long to certify](bugs/a-result-that-repeats-can-take-very-long-to-certify.md)
 - [pytest tested another target under `--rootdir`](bugs/pytest-tested-another-target-under-rootdir.md)
+- [A backup from a store that was behind lacked acknowledged jobs](bugs/a-backup-from-a-store-that-was-behind.md)
+- [A search made a brief fault last](bugs/a-brief-fault-was-made-to-last.md)
+- [A bug that had moved by one step was called fixed](bugs/a-bug-one-step-away-was-called-fixed.md)
+- [A cancellation overlooked a failure that the farm had](bugs/a-cancellation-overlooked-a-failure.md)
+- [A certificate's five replays shared one seed](bugs/a-certificate-rested-on-one-seed.md)
+- [A certified result was too large to keep](bugs/a-certified-result-was-too-large-to-keep.md)
+- [A check was credited to results that it had never replayed](bugs/a-check-was-credited-to-what-joined-its-bug.md)
+- [A clock's jump spared the waits that had begun](bugs/a-clock-jump-spared-waits-that-had-begun.md)
+- [A network was cut down until the correct build failed too](bugs/a-cut-network-failed-the-correct-build.md)
+- [One failed write to the outbox lost a failing trace](bugs/a-failed-write-to-the-outbox-lost-a-trace.md)
+- [A failure that outgrew its trace was made again until it passed](bugs/a-failure-outgrew-its-trace.md)
+- [A team read and ran another team's files by naming them in its own](bugs/a-file-named-another-teams.md)
+- [One team's flood kept another team's failure from any worker](bugs/a-flood-kept-another-team-from-any-place.md)
+- [A full disk excused an unrelated segfault](bugs/a-full-disk-excused-a-segfault.md)
+- [A full disk took a replay's verdict](bugs/a-full-disk-took-a-replays-verdict.md)
+- [A farm that had grown to six machines still took one machine's word](bugs/a-grown-farm-trusted-one-machine.md)
+- [A search waited minutes for a hung task](bugs/a-hung-task-had-no-second-copy.md)
+- [A kept copy of the configuration did not bring a grown farm's server back](bugs/a-kept-configuration-lacked-the-servers-name.md)
+- [A kill that was aimed at a switch's report came too late in every replay](bugs/a-kill-aimed-at-a-report-came-late.md)
+- [A fault well after a move let the search move that host while its channel was down](bugs/a-later-fault-excused-an-unheard-move.md)
+- [A revoked machine went on certifying results, under the server's key](bugs/a-machines-own-key-was-ignored.md)
+- [A moment of a really full disk failed a correct build](bugs/a-moment-of-a-full-disk-failed-a-correct-build.md)
+- [A store that was moved as the manual said could not be reached under TLS](bugs/a-moved-store-was-shut-out-by-its-certificate.md)
+- [A night lost its key, its totals, or the time for its known bugs](bugs/a-night-lost-its-key-its-totals-or-its-time.md)
+- [A night and `regress` passed a violation that their own replays had met](bugs/a-night-passed-a-crash-that-its-replays-met.md)
+- [`--fail-on new` passed a new bug, and failed for old ones](bugs/a-nights-baseline-was-guessed.md)
+- [A passing read error deleted a failing trace](bugs/a-read-error-deleted-a-failing-trace.md)
+- [A remedy held a handshake back across a move, and the result failed the correct build](bugs/a-remedy-held-a-handshake-across-a-move.md)
+- [A store's removal could leave blobs with two copies](bugs/a-removed-store-left-blobs-with-two-copies.md)
+- [A request that was repeated with its key acted again, or was refused](bugs/a-repeated-request-acts-again.md)
+- [A replay left out the fuzzer's short waits](bugs/a-replay-left-out-short-waits.md)
+- [A request that had written was told that the farm was busy](bugs/a-request-that-had-written-was-told-busy.md)
+- [A restore with no `--replace` dropped a job that came near its end](bugs/a-restore-dropped-a-job-that-came-meanwhile.md)
+- [A resumed search ignored --no-topology](bugs/a-resumed-search-ignored-no-topology.md)
+- [A retry passed a build whose failures had got no result](bugs/a-retry-passed-a-failure-with-no-result.md)
+- [A revocation was lost with every disk](bugs/a-revocation-was-lost-with-every-disk.md)
+- [A search kept one of two other crashes that it met](bugs/a-search-kept-one-of-two-findings.md)
+- [A search whose replays seemed dear never got a worker](bugs/a-search-with-dear-replays-never-ran.md)
+- [`grow` said that the loss of a server was survived, while it had every copy of some traces](bugs/a-server-with-every-copy-was-called-dispensable.md)
+- [A short revert beside an old disk lost a write](bugs/a-short-revert-beside-an-old-disk-lost-a-write.md)
+- [A space in Winnow's path hid a forbidden line](bugs/a-space-in-the-path-hid-a-forbidden-line.md)
+- [A split completed the ids of other teams' jobs](bugs/a-split-told-another-teams-ids.md)
+- [A steered start hid a crash, and a steered failure was blamed unchecked](bugs/a-steered-start-hid-a-crash.md)
+- [A run that was stopped after its violation lost its trace, and the campaign passed](bugs/a-stopped-run-lost-its-violation.md)
+- [The recovery that a plan added was guessed, and its certificate refused](bugs/an-added-recovery-was-guessed.md)
+- [An export was not its result](bugs/an-export-was-not-its-result.md)
+- [An install that had no room failed a search for good](bugs/an-install-with-no-room-failed-a-search.md)
+- [A move during a start failed the user's own invariant on the correct build](bugs/an-unheard-move-failed-a-users-invariant.md)
+- [A rolling upgrade blamed the build that had fixed the bug](bugs/an-upgrade-blamed-the-build-that-fixed-the-bug.md)
+- [An upgrade changed the answers of a farm](bugs/an-upgrade-changes-an-answer.md)
+- [Campaigns of branches misled the farm's bisection](bugs/campaigns-of-branches-misled-a-bisection.md)
+- [Closed bugs reopened though the fix was still there](bugs/closed-bugs-reopened-for-no-new-fact.md)
+- [Ctrl-C dropped the runs of a night on one machine](bugs/ctrl-c-dropped-a-nights-runs.md)
+- [Each run of the playbook with a bad setting stopped one more coordinator](bugs/each-run-of-the-playbook-stopped-a-coordinator.md)
+- [`fixed` forgot a trace that it could not replay](bugs/fixed-forgot-a-trace-that-it-could-not-replay.md)
+- [`grow` declared machines erased that it had not touched, and could wait for ever for a dead one](bugs/grow-declared-erased-what-it-had-not.md)
+- [JSON was missing for a wrong argument, and spoilt by a closed stderr](bugs/json-was-missing-or-spoilt.md)
+- [New searches restarted a campaign for ever](bugs/new-searches-restarted-a-campaign-for-ever.md)
+- [An IPv6 network in NO_PROXY ended the coordinators](bugs/no-proxy-ended-the-coordinators.md)
+- [`winnow stores` never warned of the coordinators' certificate](bugs/no-warning-of-the-coordinators-certificate.md)
+- [Nobody checked an archive of evidence, and a job offered two](bugs/nobody-checked-an-archive-of-evidence.md)
+- [Workers and coordinators held the bucket's secret](bugs/nodes-held-the-operators-secrets.md)
+- [Nothing ran on conda-forge's Python](bugs/nothing-ran-on-condas-python.md)
+- [Machines that were wrongly declared erased undid later writes](bugs/old-machines-undid-later-writes.md)
+- [One farm's retention deleted a trace that another had acknowledged](bugs/one-farms-retention-deleted-anothers-trace.md)
+- [Starting one new store shut out others whose new machines had never run](bugs/one-new-store-shut-out-others.md)
+- [A lost blob that was no trace could not be put back from a backup](bugs/only-traces-could-be-put-back.md)
+- [pytest ran a scenario on the wrong network](bugs/pytest-passed-over-a-lost-topology.md)
+- [`--reclaim` took blobs that had been promised, and left junk that had not](bugs/reclaiming-took-what-was-promised.md)
+- [Jobs of replays and urgent jobs fell behind ordinary work](bugs/replays-and-urgent-jobs-fell-behind.md)
+- [Builds carried secrets to whoever could read a trace](bugs/secrets-in-builds.md)
+- [Shared memory counted once for each fork](bugs/shared-memory-counted-for-each-fork.md)
+- [Silent connections stopped coordinators and stores](bugs/silent-connections-stopped-a-farm.md)
+- [Two slow uploads shut every other request out of a coordinator](bugs/slow-uploads-shut-everyone-out.md)
+- [Stalled downloads filled a coordinator's memory](bugs/stalled-downloads-filled-a-coordinator.md)
+- [Steering changed what a seed means in Go and Java](bugs/steering-changed-what-a-seed-means.md)
+- [Steering held messages for seconds](bugs/steering-held-messages-for-seconds.md)
+- [The Action judged a change against the wrong base](bugs/the-action-judged-against-the-wrong-base.md)
+- [The Python API ran in its caller's process](bugs/the-api-ran-in-its-callers-process.md)
+- [The first store that `grow` had moved could not come back on an empty disk](bugs/the-first-moved-store-could-not-come-back.md)
+- [A port with `tls` lent the callee a certificate](bugs/tls-lent-the-callee-a-certificate.md)
+- [Two runs shared one draft, and a saved trace was lost](bugs/two-runs-shared-one-draft.md)
+- [`up --bucket` ignored a bucket's renewed keys](bugs/up-ignored-a-buckets-renewed-keys.md)
+- [`winnow up` stopped a working farm that had the operator's certificate](bugs/up-stopped-a-farm-with-its-own-certificate.md)
+- [Winnow's own outputs joined the build](bugs/winnows-outputs-joined-the-build.md)
