@@ -246,6 +246,7 @@ See also [A flood that loses nothing](a-flood-that-loses-nothing.md).
 - [An independent check of a lab, fixes and a night's entries](a-check-of-a-campus-lab-and-a-damping-controller.md)
 - [Sharing cores among tests](sharing-cores-among-tests.md)
 - [What there is to carry: code, old formats and the checks' time](what-there-is-to-carry.md)
+- [The bugs that stay open after the checks of 8211b88c](open-after-the-checks-of-8211b88c.md)
 
 ## Designs that have been replaced
 
