@@ -44,6 +44,7 @@ from winnow.farm.runtime.tasks import never_ending
 from winnow.farm.scheduling.admission import admit, admit_duplicates
 from winnow.farm.scheduling.backlog import Backlog, JobLine
 from winnow.farm.scheduling.claims import Bulletin
+from winnow.farm.scheduling.memory import MemoryRoom, is_long
 from winnow.farm.scheduling.peers import TAKE_OVER_S, Peers, home_of
 from winnow.farm.storage.access.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.minimize.search import Limits
@@ -317,14 +318,13 @@ class Coordinator:
         samples, left_out = self.backlog.sample(at_work, now_unix_s)
         admitted |= admit_duplicates(samples, left_out, at_work, workers, self.backlog.sorts_others)
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
-        self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in admitted}
-        # A job's home may see the queues otherwise, and be waiting for us to take another job.
-        overdue = [each for each, due_s in self._due_since_s.items() if now_s - due_s > TAKE_OVER_S]
-        for job_id, lane in (orphans | admitted).items() if self.session in homes else ():
-            if job_id in overdue[:1] or home_of(job_id, homes) == self.session:
-                ours[job_id] = lane
-        for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
-            self._start_tenure(job_id, ours[job_id])
+        due = orphans | admitted
+        # A job's home may have no room for it, or see the queues otherwise and be waiting for us
+        # to take another job. So any coordinator takes these once they are overdue.
+        awaited = [*(each for each in orphans if is_long(held[each])), *admitted]
+        self._due_since_s = {each: self._due_since_s.get(each, now_s) for each in awaited}
+        for job_id, lane in islice(self._next_jobs(ours, due, homes), MAX_CLAIMS_AT_ONCE):
+            self._start_tenure(job_id, lane)
         self._set_long_searches_aside(admitted)
         checked = (job for job in left_out if not job.guessed_by)
         to_end = (job for job in checked if home_of(job.job, homes) == self.session)
@@ -332,6 +332,23 @@ class Coordinator:
             if job.job not in self._ending and job.job not in self._tenures:
                 self._ending.add(job.job)
                 self.spawn(self._end_without_search(job))
+
+    def _next_jobs(
+        self, ours: dict[str, Lane], due: dict[str, Lane], homes: list[str]
+    ) -> Iterator[tuple[str, Lane]]:
+        """The jobs that are ours or fall to us, and that we have the memory to begin work on."""
+        room = MemoryRoom(tenure.job for tenure, _ in self._tenures.values())
+        may_help = True
+        for job_id, lane in (ours | due if self.session in homes else ours).items():
+            if job_id in self._tenures:
+                continue
+            is_ours = job_id in ours or home_of(job_id, homes) == self.session
+            is_overdue = _now_s() - self._due_since_s.get(job_id, math.inf) > TAKE_OVER_S
+            if is_ours or (may_help and is_overdue):
+                job = self.catalog.get(job_id)
+                if job is not None and room.take(job):
+                    may_help &= is_ours
+                    yield job_id, lane
 
     async def _end_without_search(self, job: Job) -> None:
         like, now_unix_s = self.backlog.explanation_of(job), self.storage.ledger.unix_s()

@@ -75,7 +75,7 @@ class Tenure:
     ) -> None:
         """`act` is called after each change, to send the dispatcher's new orders to the workers."""
         self.wake = asyncio.Event()
-        self._job = job
+        self.job = job
         self._session = dispatcher.scheduler.session
         self._tenure = job.tenure + 1
         self._catalog = catalog
@@ -91,7 +91,7 @@ class Tenure:
     @property
     def is_deposed(self) -> bool:
         """Whether the job was ours, and its record now names another owner or none."""
-        return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
+        return self._is_claimed and not self._is_ours(self._catalog.held.get(self.job.job))
 
     def set_aside_if(self, job: Job, is_in_the_way: bool, is_needless: bool) -> None:
         """Makes the minimization give up its place, if it is needless or keeps other jobs waiting.
@@ -100,7 +100,7 @@ class Tenure:
         is the job's latest record.
         """
         run = self._run
-        is_long = job.replays - self._job.replays >= REPLAYS_IN_A_TURN
+        is_long = job.replays - self.job.replays >= REPLAYS_IN_A_TURN
         is_long &= asyncio.get_running_loop().time() - self._began_s >= LEAST_TURN_S
         is_due = is_needless or (is_in_the_way and is_long)
         if is_due and job.is_open and isinstance(run, MinimizeRun) and not run.set_aside:
@@ -113,18 +113,18 @@ class Tenure:
         After an error of the stores this returns too, and the coordinator takes the job again.
         """
         try:
-            job = await self._catalog.update(self._job.job, partial(self._claim, lane))
+            job = await self._catalog.update(self.job.job, partial(self._claim, lane))
             if not self._is_ours(job):
                 return
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
             run = self._run = await self._run_of(job, limits)
             now_s = asyncio.get_running_loop().time()
-            self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self._job.owner is not None)
+            self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self.job.owner is not None)
             self._act()
             await self._follow(run)
         except ConflictError:
-            logger.warning("job %s has been taken over", self._job.job)
+            logger.warning("job %s has been taken over", self.job.job)
             await asyncio.sleep(RETRY_S)
         except (
             StoreError,
@@ -132,11 +132,11 @@ class Tenure:
             sqlite3.Error,
             MemoryError,
         ) as error:  # the job is not at fault
-            logger.warning("job %s cannot be taken up yet: %s", self._job.job, error)
+            logger.warning("job %s cannot be taken up yet: %s", self.job.job, error)
             await asyncio.sleep(RETRY_S)
         except Exception as error:
             # Whoever took the job next would meet the same error, and so on for ever.
-            logger.exception("job %s fails", self._job.job)
+            logger.exception("job %s fails", self.job.job)
             what = "an error in Winnow itself" if self._run else "its log cannot be taken up again"
             reason = f"{what}: {error!r:.500} (see the coordinator's log)"
             await self._show(JobProgress("failed", reason), 0.0, is_over=True)
@@ -150,7 +150,7 @@ class Tenure:
 
     def _claim(self, lane: Lane, job: Job) -> Job:
         """Makes the record ours, unless the job has ended or was taken since we chose it."""
-        if job.tenure != self._job.tenure or (job.owner is None and not job.is_open):
+        if job.tenure != self.job.tenure or (job.owner is None and not job.is_open):
             return job
         return replace(job, owner=self._session, tenure=self._tenure, lane=lane)
 
@@ -286,7 +286,7 @@ class Tenure:
             job = job.with_unheard_run(job.unheard_run)
             return replace(job, owner=None) if is_over else job
 
-        job_id = self._job.job
+        job_id = self.job.job
         update = partial(self._catalog.update, job_id, change)
         try:
             await insist(update, f"the status of job {job_id}")

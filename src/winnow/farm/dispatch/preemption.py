@@ -132,7 +132,8 @@ class _Stops:
         def costs(loss: Loss) -> Callable[[Assignment], bool]:
             return lambda task: self._loss_of(task, claim) is loss
 
-        if any(map(costs(Loss.SURPLUS), campaigns)):
+        one_of_each = {task.claim.key: task for task in campaigns}.values()
+        if any(map(costs(Loss.SURPLUS), one_of_each)):
             wanted = needed + math.floor(guesses * self._part_of_guesses)
             wanted = _take(wanted, self._fuzzing_on, machines)
             own = sum(task.cores for task in campaigns)

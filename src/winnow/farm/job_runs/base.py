@@ -300,8 +300,8 @@ class JobRun(ABC):
             return None
         for slow, rivals in () if speculative else self.copies.due:
             if not place.is_among(self._barred_from_copying(slow.work, rivals)):
-                if work := self._copy_of(slow.work, place):
-                    copy = self._task_of(work, slow.limit_s, place)
+                if self._may_copy(slow.work):
+                    copy = self._task_of(self._copy_of(slow.work, place), slow.limit_s, place)
                     self.copies.note_copy(slow, copy, place)
                     return copy
                 self.copies.give_up_on(slow)
@@ -318,7 +318,7 @@ class JobRun(ABC):
 
     def note_slow(self, task: Task) -> None:
         """Has a copy of this task begun beside it, if any other worker may make one."""
-        if (place := self._places.get(task.id)) is not None:
+        if (place := self._places.get(task.id)) is not None and self._may_copy(task.work):
             barred = self._barred_from_copying(task.work, [place]) | self.health.benched
             if self._census.has_others_than(barred):
                 self.copies.note_slow(task, place)
@@ -327,9 +327,12 @@ class JobRun(ABC):
         barred = self._census.full(rivals, 1, len(rivals) + 1, ()) | self._audits.shunned
         return barred | self._audits.barred_from(work) if isinstance(work, Audit) else barred
 
-    def _copy_of(self, work: Work, place: Place) -> Work | None:
-        """The work of a slow task, for one more worker. None if it may not be done twice."""
-        return work if isinstance(work, _CHORES) else None
+    def _may_copy(self, work: Work) -> bool:
+        return isinstance(work, _CHORES)
+
+    def _copy_of(self, work: Work, place: Place) -> Work:
+        """The work of a slow task, for one more worker."""
+        return work
 
     def _note_doer(self, work: Work, place: Place) -> None:
         """Notes whose answer to a chore counts, since its copies were on other workers."""

@@ -238,17 +238,21 @@ class MinimizeRun(LoggedRun):
         barred = super()._barred_from_copying(work, rivals)
         return barred | self._barred_from_surveying() if isinstance(work, Survey) else barred
 
-    def _copy_of(self, work: Work, place: Place) -> Work | None:
+    def _may_copy(self, work: Work) -> bool:
+        if not isinstance(work, Replay):
+            return isinstance(work, Survey) or super()._may_copy(work)
+        assert self._search is not None
+        ledger = self._search.ledger
+        is_a_trial = work.number in ledger.running and not work.in_batch
+        return is_a_trial and ledger.may_start(work.subsequence, in_batch=False)
+
+    def _copy_of(self, work: Work, place: Place) -> Work:
         if isinstance(work, Survey):
             return self._surveys.hand_out(place)
         if not isinstance(work, Replay):
-            return super()._copy_of(work, place)
+            return work
         assert self._search is not None
         ledger = self._search.ledger
-        if work.in_batch or work.number not in ledger.running:
-            return None
-        if not ledger.may_start(work.subsequence, in_batch=False):
-            return None
         number = ledger.next_number
         self._record(replace(ledger.running[work.number].running[work.number], number=number))
         # Its log is checked as any other would be that the search has asked for.

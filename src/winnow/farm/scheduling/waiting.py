@@ -3,6 +3,7 @@
 from winnow.farm.model.jobs import CAMPAIGNS, Job
 from winnow.farm.scheduling.backlog import Backlog, night_of
 from winnow.farm.scheduling.claims import Claim, kind_of
+from winnow.farm.scheduling.memory import is_long
 from winnow.farm.scheduling.scheduler import Scheduler
 from winnow.trace.words import counted
 
@@ -20,6 +21,8 @@ def why_it_waits(job: Job, backlog: Backlog, scheduler: Scheduler) -> str:
     if job.owner is None:
         return _for_a_place(job, backlog)
     claims = [claim for claim in scheduler.claims if _is_of(claim, job)]
+    if not claims:
+        return "it waits for a coordinator to take it up" + _lack_of_memory(job)
     is_served = job.state == "running" if job.group == CAMPAIGNS else any(map(_has_one, claims))
     if is_served or not any(claim.waiting for claim in claims):
         return ""
@@ -39,7 +42,14 @@ def _for_a_place(job: Job, backlog: Backlog) -> str:
     kind = kind_of(job.group)
     held = (it for it in backlog.held.values() if it.team == job.team and it.is_active)
     going = counted(sum(kind_of(it.group) == kind for it in held), *_KINDS[kind])
-    return f"it waits for a place among the active jobs, of which its team has {going}"
+    return (
+        f"it waits for a place among the active jobs, of which its team has {going}"
+        + _lack_of_memory(job)
+    )
+
+
+def _lack_of_memory(job: Job) -> str:
+    return ". Its trace is long, and a coordinator has the memory for few such" * is_long(job)
 
 
 def _is_of(claim: Claim, job: Job) -> bool:
