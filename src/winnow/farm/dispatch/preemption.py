@@ -132,8 +132,9 @@ class _Stops:
         def costs(loss: Loss) -> Callable[[Assignment], bool]:
             return lambda task: self._loss_of(task, claim) is loss
 
-        one_of_each = {task.claim.key: task for task in campaigns}.values()
-        if any(map(costs(Loss.SURPLUS), one_of_each)):
+        # The fuzzing on its machines may be another coordinator's, which will then stop it.
+        accounts, nights = self._scheduler.accounts, self._scheduler.campaigns
+        if fuzzing and any(loss_of(accounts, it, claim, False) is Loss.SURPLUS for it in nights):
             wanted = needed + math.floor(guesses * self._part_of_guesses)
             wanted = _take(wanted, self._fuzzing_on, machines)
             own = sum(task.cores for task in campaigns)
