@@ -13,3 +13,5 @@
 **What is left.** The estimate leaves out what a search's log adds over thousands of replays. The room is the same on every machine.
 
 **Test.** `tests/farm/simulation/test_memory.py`.
+
+**Since then.** The first form of this fix gave room in the order of teams' names, and to normal jobs before urgent ones. An independent check starved a third team and an urgent search that way. Room now goes to the team that has the least, and an urgent search may use a further quarter.

@@ -11,3 +11,5 @@
 **Cost.** An urgent job can wait for a shielded task if it needs that very machine, or if the farm has one worker.
 
 **Tests.** `test_new_kinds_of_failure_stop_replays_and_not_the_only_campaign`, `test_a_long_task_ends_though_urgent_jobs_keep_coming`.
+
+**Since then.** An independent check found that a night's task stayed shielded to its end if its later runs were all shorter than the one that was stopped. The shield now ends with its first run.

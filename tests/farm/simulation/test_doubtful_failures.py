@@ -186,7 +186,7 @@ def test_a_trace_that_arrives_while_a_clean_ending_is_on_its_way_keeps_it_from_p
         if progress.state == "done" and late:
             data = late.pop()
             blob = await world.ask(lambda each: each.storage.blobs.put(data))
-            await world.ask(lambda each: each.frontend.take_finding(self._job.job, blob))
+            await world.ask(lambda each: each.frontend.take_finding(self.job.job, blob))
         await show(self, progress, *rest)
 
     async def story() -> Job:

@@ -32,6 +32,7 @@ from winnow.farm.model.jobs import CampaignPlan
 from winnow.farm.model.teams import Commission
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Search, SearchPlan
+from winnow.trace.outcome import CLEAN, OutcomeTally
 
 ENDLESS, SEEMS_DEAR, SHORT = Bug(4, ()), Bug(5, ()), Bug(3, (frozenset([2]),))
 # The searches that never end, by their inputs, and what they first take a replay to cost.
@@ -281,3 +282,30 @@ def test_a_late_plan_gets_a_run_before_more_plans_than_workers_have_made_all_the
         await farm.world.until(lambda: farm.runs_begun[late[0]], within_s=60)
 
     farm.world.run(story())
+
+
+@pytest.mark.parametrize("seed", [1])
+def test_a_task_of_many_runs_is_shielded_only_until_it_has_made_up_the_one_that_was_stopped(
+    farm: Farm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, usual, tries = farm.world, StandinPerformer.perform, list[Task]()
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if isinstance(task.work, Fuzz):
+            tries.append(task)
+            for runs in range(1, 10_000):
+                await asyncio.sleep(2 if tries[1:] else 1000)
+                self.runs_so_far = OutcomeTally.of([CLEAN] * runs)
+        return await usual(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        await farm.fuzz(Commission(), 1)
+        for _ in range(2):
+            await asyncio.sleep(30)
+            job = await farm.submit(Commission(priority="urgent"), SHORT, 0.5)
+            await world.until(partial(farm.spans.get, job), within_s=2)
+            await world.ask(lambda it: it.frontend.cancel(job, "test"))  # noqa: B023
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())

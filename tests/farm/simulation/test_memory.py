@@ -6,9 +6,11 @@ from collections import Counter
 import pytest
 
 from bench.farm.standin import plan_for_ever
-from tests.farm.simulation.test_sharing import _submit_endless
+from tests.farm.simulation.test_sharing import ENDLESS_INPUTS, _submit, _submit_endless
 from tests.farm.simulation.world import World
+from tests.minimize.planted import Bug
 from winnow.farm.model.jobs import Job
+from winnow.farm.model.teams import Commission
 from winnow.farm.scheduling import memory
 from winnow.minimize.search import Search
 
@@ -59,5 +61,23 @@ def test_the_jobs_of_lost_coordinators_are_taken_over_only_as_far_as_they_fit() 
         world.coordinators.append(world.new_coordinator())
         await world.until(lambda: _held_by(world, going).total() == 6, within_s=30)
         assert max(_held_by(world, jobs).values()) <= 4
+
+    world.run(story())
+
+
+def test_room_goes_to_an_urgent_search_and_to_the_team_that_has_the_least() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=4)
+        first = await _submit_endless(world, 5, "a")
+        urgent = await _submit(world, Bug(ENDLESS_INPUTS, ()), 4, Commission("a", "urgent"))
+        await world.until(lambda: world.job(urgent).owner, within_s=2)
+        await _submit_endless(world, 5, "b")
+        (last,) = await _submit_endless(world, 1, "c")
+        await asyncio.sleep(5)
+        assert world.job(last).owner is None
+        await world.ask(lambda it: it.frontend.cancel(first[0], "test"))
+        await world.until(lambda: world.job(last).owner, within_s=10)
 
     world.run(story())

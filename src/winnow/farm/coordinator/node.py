@@ -337,18 +337,16 @@ class Coordinator:
         self, ours: dict[str, Lane], due: dict[str, Lane], homes: list[str]
     ) -> Iterator[tuple[str, Lane]]:
         """The jobs that are ours or fall to us, and that we have the memory to begin work on."""
-        room = MemoryRoom(tenure.job for tenure, _ in self._tenures.values())
-        may_help = True
-        for job_id, lane in (ours | due if self.session in homes else ours).items():
-            if job_id in self._tenures:
-                continue
-            is_ours = job_id in ours or home_of(job_id, homes) == self.session
-            is_overdue = _now_s() - self._due_since_s.get(job_id, math.inf) > TAKE_OVER_S
-            if is_ours or (may_help and is_overdue):
-                job = self.catalog.get(job_id)
-                if job is not None and room.take(job):
-                    may_help &= is_ours
-                    yield job_id, lane
+        lanes, now_s = ours | due if self.session in homes else ours, _now_s()
+        untaken = [each for each in lanes if each not in self._tenures]
+        own = {each for each in untaken if each in ours or home_of(each, homes) == self.session}
+        since_s = self._due_since_s
+        wanted = (it for it in untaken if it in own or now_s - since_s.get(it, now_s) > TAKE_OVER_S)
+        room, has_helped = MemoryRoom(tenure.job for tenure, _ in self._tenures.values()), False
+        for job in room.take(filter(None, map(self.catalog.get, wanted))):
+            if job.job in own or not has_helped:
+                has_helped |= job.job not in own
+                yield job.job, lanes[job.job]
 
     async def _end_without_search(self, job: Job) -> None:
         like, now_unix_s = self.backlog.explanation_of(job), self.storage.ledger.unix_s()

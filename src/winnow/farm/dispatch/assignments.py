@@ -179,8 +179,11 @@ class HeldJob:
                 tell()
 
     def note_work_done(self, assignment: Assignment, now_s: float) -> None:
-        """Notes that a task or a run has ended. A short one does not show that long ones can."""
-        if assignment.at_stake_s(now_s) >= self.lost_s:
+        """Notes that a task or a run has ended. A short one does not show that long ones can,
+        unless it is the run that was stopped, which a shielded fuzzing task makes first.
+        """
+        is_made_up = assignment.is_shielded and isinstance(assignment.task.work, Fuzz)
+        if is_made_up or assignment.at_stake_s(now_s) >= self.lost_s:
             self.lost_s = 0.0
 
     def interrupt(self, now_s: float) -> None:
