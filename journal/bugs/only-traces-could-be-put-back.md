@@ -6,7 +6,7 @@
 
 **Cause.** The ledger also names histories, plans, builds and packs. The only way to upload those was a restore, which replaces the ledger too.
 
-**Fix.** `winnow submit` saves a file of a backup's `blobs/` as it is, if the farm would not take it as a trace. That needs an operator's token, and makes no record, so no team gains a right to the file.
+**Fix.** `winnow submit` saves a file of a backup's `blobs/` as it is. That needs an operator's token, and no team gains a right to the file.
 
 **Test.** `tests/farm/frontend/api/test_putting_back.py`.
 

@@ -16,7 +16,6 @@ from winnow.cli.connection import FIRST_ANSWER_S, KeyOption, PriorityOption, con
 from winnow.cli.output import Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.model.jobs import OPEN_STATES, Job, State
-from winnow.trace.errors import BadInputError
 from winnow.trace.outcome import UNJUDGED
 from winnow.trace.saving import save
 from winnow.trace.words import counted
@@ -55,17 +54,21 @@ def submit(
     It prints the ids only once the trace is saved. WINNOW_URL and WINNOW_TOKEN say where the farm
     is. With an operator's token, it puts back any file of a backup's blobs/.
     """
+    from winnow.farm.client import TokenError
     from winnow.trace.file import is_trace_file, parse_cover, read_trace_bytes
 
-    try:
-        data = connect().fetch(str(trace)) if is_an_id(str(trace)) else read_trace_bytes(trace)
-        parse_cover(data, str(trace))
-        receipt = connect().submit(data, key, minimize, build or "", allow_duplicate)
-    except BadInputError:
-        if not _is_in_a_backup(trace) or (minimize and is_trace_file(trace)):
-            raise
-        connect().put_back(trace)  # a history, a build, a pack, or a trace that names one of those
-        finish(f"Put back {trace.name}.", {"trace": trace.name, "job": None, "key": key})
+    # A backup has every team's files, and a submission would give this one to the token's team.
+    if _is_in_a_backup(trace) and not (minimize and is_trace_file(trace)):
+        try:
+            connect().put_back(trace)
+        except TokenError:
+            if not is_trace_file(trace):  # or else a team may still submit it as its own
+                raise
+        else:
+            finish(f"Put back {trace.name}.", {"trace": trace.name, "job": None, "key": key})
+    data = connect().fetch(str(trace)) if is_an_id(str(trace)) else read_trace_bytes(trace)
+    parse_cover(data, str(trace))
+    receipt = connect().submit(data, key, minimize, build or "", allow_duplicate)
     text = f"Saved as trace {receipt.trace}."
     if receipt.job is not None:
         text += f"\nIts job is {receipt.job}; follow it with `winnow status {receipt.job} --wait`."

@@ -34,7 +34,9 @@ from winnow.farm.storage.access.interface import (
     UnavailableError,
 )
 from winnow.farm.storage.access.restores import GENERATIONS_OF_A_BASE
+from winnow.trace.file import is_trace_file
 
+NO_TEAM = ""  # which is no team's name
 SWEEP_AT_ONCE = 50_000
 # This log's last entry says how far the sweeps have got, for a coordinator that has just started.
 CURSOR_LOG = "retention"
@@ -92,7 +94,7 @@ class TraceRegistry:
         page = await self._storage.ledger.read(f"trace.{trace}")
         return (_decoder.decode(page.entries[-1]) if page.appends else None), page.version
 
-    async def register(self, trace: str, data: bytes, saved: Saved) -> None:
+    async def register(self, trace: str, data: bytes | Path, saved: Saved) -> None:
         """Records that a trace has been saved on the stores.
 
         If the same trace was deleted before, its file is saved again under a higher generation
@@ -111,6 +113,15 @@ class TraceRegistry:
             if generation != saved.generation:
                 await self.put(data, generation)
                 saved = msgspec.structs.replace(saved, generation=generation)
+
+    async def put_back(self, blob: str, path: Path, by: str) -> None:
+        """Saves a file of a backup again. If it is a trace that this farm has deleted or has never
+        had, it is acknowledged too, but in the name of no team.
+        """
+        await self.put(path)
+        if is_trace_file(path) and not isinstance((await self.latest_mark(blob))[0], Saved):
+            saved = Saved(self._storage.ledger.unix_s(), by, is_kept_for_good=True, team=NO_TEAM)
+            await self.register(blob, path, saved)
 
     async def hold(self, trace: str) -> bool:
         """Makes a trace young again for a new job, and returns False if it is too late for that.

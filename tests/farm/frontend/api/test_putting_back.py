@@ -1,21 +1,31 @@
 """`winnow submit` puts back any file of a backup, and not only a trace."""
 
+import asyncio
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
 import pytest
 from typer.testing import CliRunner, Result
 
+from bench.farm.standin import Planted, standin_trace
 from tests.farm.frontend.api.served import WITH_AN_OPERATOR, Served, served
 from tests.farm.frontend.api.test_named_files import NAMING_TRACE
+from tests.minimize.planted import Bug
 from winnow.cli.main import app
+from winnow.farm.config import Token
 from winnow.farm.operate.backup import path_in
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.trace.hashing import blob_id
+
+TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
+RED = Token(name="red", right="submit", secret="red", team="red")
 
 
 @pytest.fixture
 def farm() -> Iterator[Served]:
-    with served(tokens=WITH_AN_OPERATOR) as farm:
+    with served(tokens=(*WITH_AN_OPERATOR, RED)) as farm:
         yield farm
 
 
@@ -43,3 +53,28 @@ def test_only_an_operator_puts_back_and_only_a_backups_sound_file(
     assert "is not the file" in _submit(farm, path, b"damaged").output
     assert "not a trace" in _submit(farm, tmp_path / path.name, b"a history").output
     assert not farm.storage.contents.blobs
+
+
+def _may_read(farm: Served, token: str) -> bool:
+    headers = {"Authorization": f"Bearer {token}"}
+    answer = httpx.get(f"{farm.url}/v1/traces/{blob_id(TRACE)}", headers=headers, trust_env=False)
+    return answer.content == TRACE
+
+
+def test_a_trace_that_is_put_back_goes_only_to_the_team_that_had_it(
+    farm: Served, tmp_path: Path
+) -> None:
+    path = path_in(tmp_path, blob_id(TRACE))
+    assert "Saved as trace" in _submit(farm, path, TRACE, token="red").output
+    del farm.storage.contents.blobs[blob_id(TRACE)]
+    assert _submit(farm, path, TRACE).exit_code == 0
+    assert _may_read(farm, "red") and not _may_read(farm, "r")
+
+
+def test_a_trace_that_the_farm_never_had_is_acknowledged_for_no_team(
+    farm: Served, tmp_path: Path
+) -> None:
+    assert _submit(farm, path_in(tmp_path, blob_id(TRACE)), TRACE).exit_code == 0
+    assert _may_read(farm, "a") and not _may_read(farm, "red") and not _may_read(farm, "r")
+    registry = TraceRegistry(farm.storage, Catalog(farm.storage.ledger))
+    assert not asyncio.run(registry.disown_unless_saved(blob_id(TRACE)))

@@ -151,7 +151,7 @@ async def put_back(
 ) -> shapes.FileName:
     """Save a file from a backup again, of any sort, once every copy of it has been lost.
 
-    It makes no record, so it gives no team a right, and lasts only if a record names it already.
+    It gives no team a right. A trace is kept even if no record names it, and another file is not.
     """
     await farm.require_writable()
     async with (
@@ -160,5 +160,5 @@ async def put_back(
     ):
         if await asyncio.to_thread(blob_id, Path(body.name)) != file:
             raise BadInputError(f"what arrived is not the file {file}")
-        await farm.frontend.registry.put(Path(body.name))
+        await farm.frontend.registry.put_back(file, Path(body.name), operator.name)
     return shapes.FileName(file)
