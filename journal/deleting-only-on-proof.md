@@ -29,9 +29,20 @@ Nothing can prove that an object without an id is wanted by no other farm, since
 |---|---|
 | A write to the ledger before each name | No. It adds a write for every replay's log |
 | Move each unclaimed blob to a generation of its own, and delete only that | No. It needs room on a full disk, and disturbs blobs that are just being handed in |
-| **A mark on each copy, which any save ends** | Chosen. A store checks the mark and deletes under one lock. In a bucket the mark is another name |
+| **A mark on each copy, which any save ends** | Chosen. A store checks the mark and deletes under one lock. |
 
 A worker saves a pack again if no coordinator has taken it within an hour, so packs need no rule of their own.
+
+## Why nothing is reclaimed from a bucket
+
+That was built, with the mark as another name, and withdrawn. A one-server farm was put back to a snapshot of its disk. Its ledger had an inventory and no sign of the revert, so two runs took 5 of 5 traces that had been acknowledged since the snapshot.
+
+| Option | Verdict |
+|---|---|
+| A new inventory whenever a coordinator starts | No proof. A snapshot of a running machine restarts nothing |
+| Spare whatever looks like a trace | No proof. A bundle can be any bytes, and junk can look like a trace |
+| A counter in the bucket that rises before each acknowledgement | It would be a proof, for one more request to the bucket with each write. Not built |
+| **Refuse, as before** | Chosen. Junk only costs room |
 
 ## What is left
 

@@ -134,6 +134,8 @@ async def _empty_ledger(config: StoreConfig) -> AsyncIterator[None]:
 class S3Server:
     """SeaweedFS, on one machine, with its S3 gateway."""
 
+    READER = "reader"  # an access key that has the same secret, and may not write
+
     def __init__(self, folder: Path, host: str = "127.0.0.1") -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._host = host
@@ -146,7 +148,9 @@ class S3Server:
     async def start(self) -> None:
         keys = {"accessKey": self.bucket.access_key, "secretKey": self.bucket.secret_key}
         identity = {"name": "winnow", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}
-        (self._folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        its_keys = keys | {"accessKey": self.READER}
+        reader = {"name": self.READER, "credentials": [its_keys], "actions": ["Read", "List"]}
+        (self._folder / "s3.json").write_text(json.dumps({"identities": [identity, reader]}))
         command = [str(Path(sys.executable).with_name("weed")), "server", "-s3", "-dir=."]
         command += [f"-ip={self._host}", "-s3.config=s3.json", "-volume.max=100"]
         command += ["-master.volumeSizeLimitMB=1024", "-master.telemetry=false"]

@@ -6,7 +6,7 @@
 
 **Cause.** The first run had copied the keys to `store.json`, where they come first.
 
-**Fix.** `up --bucket` puts new keys there, and restarts the stores. It first tries them on the bucket, so that a shell with unrelated keys cannot overwrite those that work.
+**Fix.** `up --bucket` puts new keys there, and restarts the stores. It first tries to list, write and read with them, so that a shell with other keys cannot overwrite those that work. The first version only listed, and an independent check stopped a farm with keys that could only read.
 
 **Test.** `tests/farm/operate/test_bucket_farm.py`.
 

@@ -35,7 +35,9 @@ def test_a_farm_on_a_bucket_refuses_work_while_that_is_away_and_can_be_backed_up
         command += ["--bucket", bucket.url, "--bucket-endpoint", bucket.endpoint]
         farm.create_if_new(bucket=replace(bucket, secret_key="one that has been withdrawn"))
         subprocess.run(command, env=os.environ | keys, check=True)
-        subprocess.run(command, env=os.environ | keys | {"AWS_ACCESS_KEY_ID": "?"}, check=True)
+        for useless in ("?", server.READER):
+            other_keys = keys | {"AWS_ACCESS_KEY_ID": useless}
+            subprocess.run(command, env=os.environ | other_keys, check=True)
         assert farm.config().store.bucket == bucket, "only keys that work replace the earlier ones"
         client = Rig(farm).client
         trace = client.submit(TRACE, "first").trace

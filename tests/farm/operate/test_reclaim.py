@@ -23,6 +23,7 @@ from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.storage.access.interface import EMPTY
 from winnow.farm.storage.blobs.client import StoredBlobs, connect_blobs
 from winnow.trace import slim
+from winnow.trace.errors import BadInputError
 
 pytestmark = pytest.mark.anyio
 
@@ -141,6 +142,15 @@ async def test_nor_is_one_that_a_lost_ledger_had_acknowledged(rig: Rig, tmp_path
     for _ in range(2):
         assert await _reclaim(rig, tmp_path / "saved") == Reclaimed(spared=1)
     assert len(holders(rig, trace)) >= 3
+
+
+async def test_nothing_is_reclaimed_from_a_bucket_since_it_outlives_a_ledger_that_is_reverted(
+    tmp_path: Path,
+) -> None:
+    access = Rig(tmp_path / "farm").farm.config().store.access
+    on_a_bucket = msgspec.structs.replace(access, has_bucket=True)
+    with pytest.raises(BadInputError, match="nothing is reclaimed from a bucket"):
+        await reclaim.back_up_and_reclaim(on_a_bucket, tmp_path / "saved")
 
 
 async def test_a_log_that_a_worker_saves_again_as_it_is_reclaimed_keeps_its_copies(

@@ -348,7 +348,7 @@ def _tell_of(done: str, transfer: "Transfer", reclaimed: "Reclaimed | None" = No
     lines.append(
         f"Moved {counted(reclaimed.moved, 'blob')} ({reclaimed.moved_bytes / 1e6:,.1f} MB)"
         f" off the stores, and put {reclaimed.put_back:,} back. Another {reclaimed.waiting:,} must"
-        f" wait for a day, and {reclaimed.spared:,} stay since an earlier ledger or another"
-        " farm may have acknowledged them."
+        f" wait for a day, and {reclaimed.spared:,} stay since an earlier ledger may have"
+        " acknowledged them."
     )
     finish("\n".join(lines), asdict(transfer) | {"reclaimed": reclaimed}, status)

@@ -98,7 +98,7 @@ async def require_no_other_release(farm: LocalFarm) -> None:
 
 
 async def renew_the_buckets_keys(farm: LocalFarm, given: BucketConfig) -> bool:
-    """Puts the keys of `given` in store.json, if they are new and the bucket accepts them.
+    """Puts the keys of `given` in store.json, if they are new and can do all that is needed.
 
     It then stops the stores, for `bring_up` to start them with those. Returns whether it did.
     """
@@ -110,7 +110,7 @@ async def renew_the_buckets_keys(farm: LocalFarm, given: BucketConfig) -> bool:
     if not given.access_key or renewed == store.bucket:
         return False
     try:
-        await BlobBucket(renewed, store.access.farm_id).stock(revisions=False)
+        await BlobBucket(renewed, store.access.farm_id).require_to_be_let_in()
     except UnavailableError:
         return False
     farm.stop([node for node in farm.nodes() if node.role == "store"])

@@ -3,12 +3,15 @@
 A blob goes only on proof that nobody was promised it, or is about to be:
 
     no earlier ledger has promised it   it is not in the inventory (records/inventory.py)
-    no other farm has                   in a bucket, it bears this farm's id (blobs/bucket_names.py)
     this ledger has not                 no record mentions its id
     nobody is about to name it          it has not been saved again for a day
 
 For the last, Monday's run has the stores mark their copies as unclaimed, and Tuesday's has them
 delete those that still have that mark. Whoever names a blob has just saved it, which ends the mark.
+
+A bucket allows no such proof. If a server is put back to a snapshot, its ledger forgets what it has
+acknowledged since, and shows no sign of that. Its own disk forgets those blobs too, but a bucket
+keeps them.
 
 Only a process that pauses for over a day between saving and naming could still be wronged. So a
 blob leaves the stores only once the backup has a checked copy, and every run puts back any such
@@ -54,7 +57,7 @@ class Reclaimed(Struct):
     moved_bytes: int = 0
     put_back: int = 0
     waiting: int = 0  # for a later run
-    spared: int = 0  # which an earlier ledger, or another farm, may have promised
+    spared: int = 0  # which an earlier ledger may have promised
 
 
 class _UnclaimedNotes(Struct):
@@ -62,6 +65,12 @@ class _UnclaimedNotes(Struct):
 
 
 async def back_up_and_reclaim(access: Access, folder: Path) -> tuple[Transfer, Reclaimed]:
+    if access.has_bucket:
+        raise BadInputError(
+            "nothing is reclaimed from a bucket, since what this farm's records do not name may be"
+            " traces that it acknowledged before its disks were put back to a snapshot (back up"
+            " without --reclaim)"
+        )
     reclaimed = Reclaimed()
     transfer = await _one_round(access, folder, reclaimed, may_move=True)
     if reclaimed.moved:

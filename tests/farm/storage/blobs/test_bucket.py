@@ -129,20 +129,11 @@ async def test_no_deletion_takes_an_object_that_another_farm_may_rely_on(tmp_pat
         sealed = first_line(manifest_of(b"of the last release")) + b"of the last release"
         await ours._store.put_async(str(old), sealed)
         assert await _has(ours, old) and (await ours.listing(old.blob_id)).copies == {str(old)}
-        assert await ours.mark_unclaimed(old, 5) is None
         for key in (both, read, old):
             await ours.delete(key)
             assert await _has(theirs, key) and not await _has(ours, key)
             assert not (await ours.listing(key.blob_id)).copies
         assert await _has(ours, await _save(ours, b"of the last release"))
-
-        junk, named = await _save(ours, b"junk"), await _save(ours, b"saved again")
-        for key in (junk, named):
-            assert [await ours.mark_unclaimed(key, unix_s) for unix_s in (5, 9)] == [5, 5]
-            assert not await ours.drop_unclaimed(key, 4) and await _has(ours, key)
-        await _save(ours, b"saved again")
-        assert await ours.drop_unclaimed(junk, 5) and not await ours._sizes_from(junk.blob_id)
-        assert not await ours.drop_unclaimed(named, 5) and await _has(ours, named)
 
 
 @contextlib.asynccontextmanager

@@ -111,6 +111,14 @@ class BlobBucket:
                 async with asyncio.timeout(0 if self._fault else TRY_WRITING_EVERY_S):
                     await self._has_doubt.wait()
 
+    async def require_to_be_let_in(self) -> None:
+        """Raises UnavailableError unless our keys may list, write and read, as a store must."""
+        name = "written-to-try-the-keys"
+        with _outages():
+            await self._sizes_from(name)
+            await self._store.put_async(name, b"", use_multipart=False)
+            await self._store.get_async(name)
+
     async def _takes_a_new_object(self, start: str, size_bytes: int) -> bool:
         name, trial = f"{start}-{secrets.token_hex(8)}", bytes(min(size_bytes, SMALL_TRACE_BYTES))
         try:
@@ -198,30 +206,10 @@ class BlobBucket:
         name = name_of(key, self._farm_id)
         with _outages():
             contents = await self._contents(key.blob_id)
-            for each in {name, *(copy.name for copy in contents.own_of(key))}:
-                await self._store.delete_async(each)
+            await self._store.delete_async(name)
             if contents.foreign or any(copy.key == key for copy in contents.shared):
                 with contextlib.suppress(BaseError):  # a full bucket must still be able to delete
                     await self._store.put_async(name + DELETED, b"", use_multipart=False)
-
-    async def mark_unclaimed(self, key: Key, unix_s: int) -> int | None:
-        """The mark is another name, so no deletion of a marked copy can reach a later upload."""
-        name = name_of(key, self._farm_id)
-        with _outages():
-            marks = [it.unclaimed_unix_s for it in (await self._contents(key.blob_id)).own_of(key)]
-            if None not in marks:
-                return max(filter(None, marks), default=None)
-            await self._store.copy_async(name, name_of(key, self._farm_id, unix_s))
-            await self._store.delete_async(name)
-        return unix_s
-
-    async def drop_unclaimed(self, key: Key, since_unix_s: int) -> bool:
-        with _outages():
-            copies = (await self._contents(key.blob_id)).own_of(key)
-            due = [it for it in copies if (it.unclaimed_unix_s or math.inf) <= since_unix_s]
-            for copy in due:
-                await self._store.delete_async(copy.name)
-        return due == copies
 
     async def listing(self, prefix: str) -> Listing:
         with _outages():

@@ -3,9 +3,8 @@
 Several farms may have one bucket and prefix, and the same trace may be submitted to each. So a farm
 writes and deletes only objects that bear its own id:
 
-    9f86...0a08.0.farm-4f2a91c3                       that farm's copy, of generation 0
-    9f86...0a08.0.farm-4f2a91c3.unclaimed-1799395968  the same, once `--reclaim` has marked it
-    9f86...0a08.0                                     a copy from a release that wrote no ids
+    9f86...0a08.0.farm-4f2a91c3  that farm's copy, of generation 0
+    9f86...0a08.0                a copy from a release that wrote no ids
 
 Any farm may have acknowledged the last sort, so every farm reads it and none deletes it. Two more
 endings make empty objects, which are notes about the others:
@@ -24,7 +23,7 @@ from winnow.farm.storage.blobs.sealed import KEY_PATTERN, Key
 DAMAGED = ".damaged"
 DELETED = ".deleted"
 
-_COPY = re.compile(rf"{KEY_PATTERN.pattern}(?:\.farm-([^.]+)(?:\.unclaimed-([0-9]+))?)?")
+_COPY = re.compile(rf"{KEY_PATTERN.pattern}(?:\.farm-([^.]+))?")
 
 
 class BucketCopy(Struct, frozen=True):
@@ -32,13 +31,11 @@ class BucketCopy(Struct, frozen=True):
     size_bytes: int
     key: Key
     farm_id: str | None
-    unclaimed_unix_s: int | None
     was_damaged: bool
 
 
-def name_of(key: Key, farm_id: str, unclaimed_unix_s: int | None = None) -> str:
-    mark = "" if unclaimed_unix_s is None else f".unclaimed-{unclaimed_unix_s}"
-    return f"{key}.farm-{farm_id}{mark}"
+def name_of(key: Key, farm_id: str) -> str:
+    return f"{key}.farm-{farm_id}"
 
 
 class BucketContents:
@@ -54,8 +51,8 @@ class BucketContents:
         for name, size_bytes in sizes.items():
             if not (found := _COPY.fullmatch(name)):
                 continue
-            key, unix_s = Key(found[1], int(found[2])), int(found[4]) if found[4] else None
-            copy = BucketCopy(name, size_bytes, key, found[3], unix_s, name + DAMAGED in sizes)
+            key = Key(found[1], int(found[2]))
+            copy = BucketCopy(name, size_bytes, key, found[3], name + DAMAGED in sizes)
             if copy.farm_id == farm_id:
                 self.own.append(copy)
             elif copy.farm_id is None and key not in deleted:
@@ -67,6 +64,3 @@ class BucketContents:
     def lasting(self) -> list[BucketCopy]:
         """The copies that no other farm deletes."""
         return self.own + self.shared
-
-    def own_of(self, key: Key) -> list[BucketCopy]:
-        return [copy for copy in self.own if copy.key == key]

@@ -216,8 +216,6 @@ class StoredBlobs:
         self, key: Key, call: Callable[[RemoteStore], Awaitable[Answer]]
     ) -> Sequence[Answer]:
         """Makes the call on every store that may have a copy, and gives the answers that came."""
-        if self._copies == 1:
-            return await self._on_enough(key.blob_id, call, SILENCE_S)
         answers: list[Answer] = []
 
         async def ask(store: RemoteStore) -> None:

@@ -299,10 +299,12 @@ class BlobServer:
         return web.Response()
 
     async def _mark_unclaimed(self, request: web.Request) -> web.Response:
+        assert isinstance(self._copies, BlobFolder)  # nothing is reclaimed from a bucket
         key, unix_s = _key_in(request), int(request.match_info["unix_s"])
         return web.json_response(await self._copies.mark_unclaimed(key, unix_s))
 
     async def _drop_unclaimed(self, request: web.Request) -> web.Response:
+        assert isinstance(self._copies, BlobFolder)
         key, unix_s = _key_in(request), int(request.match_info["unix_s"])
         return web.json_response(await self._copies.drop_unclaimed(key, unix_s))
 
