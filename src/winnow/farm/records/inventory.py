@@ -15,8 +15,9 @@ from msgspec import Struct
 
 from winnow.farm.storage.access.client import ReplicatedStorage
 from winnow.farm.storage.access.interface import EMPTY, DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.storage.blobs.upgrading import INVENTORY_LOG
 
-LOG = "inventory"
+LOG = INVENTORY_LOG
 RETRY_S = 0.5
 # It has only the start of each id. Junk that begins like an earlier blob just stays too.
 _START_BYTES = 8

@@ -135,6 +135,10 @@ async def test_no_deletion_takes_an_object_that_another_farm_may_rely_on(tmp_pat
             assert not (await ours.listing(key.blob_id)).copies
         assert await _has(ours, await _save(ours, b"of the last release"))
 
+        ours.note_earlier_readers(True)
+        during = await _save(ours, b"saved during an upgrade")
+        assert {*await ours._sizes_from(during.blob_id)} == {str(during), name_of(during, "ours")}
+
 
 @contextlib.asynccontextmanager
 async def on_a_stand_in(

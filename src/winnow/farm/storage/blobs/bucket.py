@@ -86,6 +86,11 @@ class BlobBucket:
         self._is_full = False
         self._has_doubt = asyncio.Event()
         self._refused_bytes = 0  # of the last blob that was refused, up to one part
+        self._has_earlier_readers = False
+
+    def note_earlier_readers(self, are_there: bool) -> None:
+        """While there are some, each blob is also saved under the name that they look for."""
+        self._has_earlier_readers = are_there
 
     async def keep_trying_to_write(self, store: str) -> None:
         """Finds out whether the bucket takes writes, which `stock` then tells."""
@@ -146,6 +151,8 @@ class BlobBucket:
                     await _slowing_down(put)
                 else:
                     await self._put_in_parts(name, joined(bytes(start), pieces))
+                if self._has_earlier_readers:
+                    await _slowing_down(partial(self._store.copy_async, name, str(key)))
         except UnavailableError:
             self._refused_bytes = min(len(start), PART_BYTES)
             self._has_doubt.set()

@@ -4,7 +4,7 @@ Several farms may have one bucket and prefix, and the same trace may be submitte
 writes and deletes only objects that bear its own id:
 
     9f86...0a08.0.farm-4f2a91c3  that farm's copy, of generation 0
-    9f86...0a08.0                a copy from a release that wrote no ids
+    9f86...0a08.0                a copy from or for a release that wrote no ids (upgrading.py)
 
 Any farm may have acknowledged the last sort, so every farm reads it and none deletes it. Two more
 endings make empty objects, which are notes about the others:

@@ -52,6 +52,7 @@ from winnow.farm.storage.blobs.remote import (
 )
 from winnow.farm.storage.blobs.repair import Repairer
 from winnow.farm.storage.blobs.sealed import Key, WrongBytesError, checked, joined
+from winnow.farm.storage.blobs.upgrading import follow_the_upgrade
 from winnow.farm.storage.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.storage.machines.shares import DiskQuotas, Slots
 from winnow.trace.hashing import CHUNK_BYTES, Manifest
@@ -425,6 +426,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             bucket = BlobBucket(config.bucket, config.access.farm_id)
             server = BlobServer(config, name, bucket, gatekeeper, quotas)
             upkeep = [partial(bucket.keep_trying_to_write, name)]
+            upkeep.append(partial(follow_the_upgrade, config.access, bucket.note_earlier_readers))
         server.members = gatekeeper.members = members
         tls, options = tls_context(config.identity), {"read_bufsize": READ_BUFFER_BYTES}
         await stack.enter_async_context(
