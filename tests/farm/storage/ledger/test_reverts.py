@@ -53,8 +53,11 @@ async def wait_for_a_fifth(farm: Voters, holder: str, fifth: str) -> None:
     def do_they_wait() -> bool:
         return any(f"only {holder} vouches" in farm.report(name).detail for name in farm.voters)
 
-    await until(lambda: do_they_wait() or farm.report(holder).is_confirmed)
-    await farm.start(fifth)
+    try:
+        assert (await farm.entries(holder, RESUMPTION_S))[0] == "forgotten"
+    except TimeoutError:
+        assert do_they_wait()
+        await farm.start(fifth)
 
 
 @pytest.mark.parametrize("is_the_leader", [False, True])
