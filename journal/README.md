@@ -1085,3 +1085,5 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [`up --bucket` ignored a bucket's renewed keys](bugs/up-ignored-a-buckets-renewed-keys.md)
 - [`winnow up` stopped a working farm that had the operator's certificate](bugs/up-stopped-a-farm-with-its-own-certificate.md)
 - [Winnow's own outputs joined the build](bugs/winnows-outputs-joined-the-build.md)
+- [A search that was carried on kept an unfair network](bugs/a-carried-on-search-kept-an-unfair-network.md)
+- [A cut piles up faults that were apart (open)](bugs/a-cut-piles-up-faults.md)

@@ -4,8 +4,10 @@ import networkx as nx
 import pytest
 
 from tests.minimize.toy import failure, make_target
+from tests.open_bugs import open_bug
 from winnow import api
 from winnow.minimize.clues.network import SwitchPicker
+from winnow.trace.events import Input
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.topologies.topology_file import load_topology
@@ -108,3 +110,17 @@ def test_a_crashs_result_is_not_one_that_only_its_small_network_causes(tmp_path:
     code = "def react(switch): assert len(names) > 10 and switch != 3"
     result = api.minimize(failure(tmp_path, make_target(tmp_path / "toy", code), 2, "mesh:16"))
     assert len(result.header.topology.switches) > 10
+
+
+@open_bug("a cut may leave out the repairs between faults of the network")
+def test_a_result_piles_up_no_faults_that_were_apart(tmp_path: Path) -> None:
+    """The build forgets repairs. A correct one would complain only of two dead links at once."""
+    code = "def react(switch): len(down) > 2 and print('CRITICAL cut in two', flush=True)"
+    target = make_target(tmp_path, code) / "target.toml"
+    target.write_text(target.read_text() + 'never = ["CRITICAL"]\n')
+    steps = ((do, a) for a in (1, 5) for do in ("link-down", "link-up"))
+    settle: dict[str, object] = {"do": "settle"}
+    lines = [each for do, a in steps for each in ({"do": do, "a": a, "b": a + 1}, settle)]
+    result = api.minimize(api.record(tmp_path, "ring:8", lines))
+    kinds = [each.line.do for each in result.records if isinstance(each, Input)]
+    assert "link-up" in kinds or kinds.count("link-down") < 2

@@ -184,3 +184,15 @@ def test_a_fault_that_its_scenario_did_not_end_gets_no_recovery() -> None:
     recording = cut_short(DOWN, 0.1, unplayed=())
     assert not Planner(recording, study_of(recording, Fingerprints())).plan(WHOLE).extra_inputs
     assert not excess_of(recording, DOWN, SETTLE, 60.0)
+
+
+@pytest.mark.parametrize(("kind", "excess"), [("custom", "a smaller network"), ("status 1", "")])
+def test_a_users_invariant_counts_only_on_the_whole_network(kind: str, excess: str) -> None:
+    played = run_of(LINK, SETTLE)
+    violation = Violation("crash", (Witness(kind, "", ""),))
+    recording = replace(
+        played,
+        header=replace(played.header, topology=load_topology("ring:8")),
+        summary=replace(played.summary, violation=violation),
+    )
+    assert FairnessJudge(recording).excess_of(played, [LINK, SETTLE])[0] == excess

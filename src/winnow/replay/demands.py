@@ -34,6 +34,7 @@ from winnow.trace.scenarios.fairness import (
     Faults,
     could_lose,
     excesses_of,
+    network_needed_by,
     patience_in_graces,
     reconnects,
 )
@@ -55,6 +56,7 @@ _TO_A_NEW_SWITCH = "a move to a switch that has only just connected"
 _TO_A_LOST_SWITCH = "a move to a switch that is cut off"
 _UNANNOUNCED = "a move that no replica is told of"
 _BEFORE_A_FAULT = "a fault right after a move"
+_SMALLER_NETWORK = "a smaller network"
 _RACE = "two moves that race"
 
 
@@ -89,6 +91,8 @@ class FairnessJudge:
         """
         shares = demands_of(played)
         shares = dict.fromkeys(map(Demand, excesses_of(lines, self._target)), _PLANNED) | shares
+        if self._lacks_switches(played):
+            shares[Demand(_SMALLER_NETWORK)] = TimeGiven(0.0, 0.0)
         excesses = [
             (share.is_past, demand.words)
             for demand, share in shares.items()
@@ -97,6 +101,11 @@ class FairnessJudge:
         ]
         is_past, words = min(excesses, default=(False, ""))
         return words, is_past
+
+    def _lacks_switches(self, played: Trace) -> bool:
+        violation, whole = self._recording.summary.violation, self._recording.header.topology
+        is_smaller = len(played.header.topology.switches) < len(whole.switches)
+        return is_smaller and violation is not None and network_needed_by(violation) == "whole"
 
     def _recorded_share(self, demand: Demand) -> float:
         if demand.move is None or demand.move in self._numbers:
