@@ -1087,3 +1087,8 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Winnow's own outputs joined the build](bugs/winnows-outputs-joined-the-build.md)
 - [A search that was carried on kept an unfair network](bugs/a-carried-on-search-kept-an-unfair-network.md)
 - [A cut piles up faults that were apart (open)](bugs/a-cut-piles-up-faults.md)
+- [Stores of 8211b88c could not find what an upgraded store had put in the bucket](bugs/a-half-upgraded-bucket-farm-denied-its-traces.md)
+- [Searches of long traces killed every coordinator in turn](bugs/long-traces-killed-every-coordinator.md)
+- [Putting a lost trace back gave it to the operator's team](bugs/putting-back-gave-a-trace-to-the-operators-team.md)
+- [`--reclaim` took traces from a bucket after the server was put back to a snapshot](bugs/reclaiming-took-traces-that-outlived-a-reverted-ledger.md)
+- [The last master was forgotten while no switch had one](bugs/the-last-master-was-forgotten.md)

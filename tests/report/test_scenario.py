@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.replay.stage import answers, link_down, plan_of, recording
 from winnow.replay.graph import END, Edge
 from winnow.replay.plan import PLAN
-from winnow.report.scenario import scenario_of
+from winnow.report.scenario import _by_their_roles, scenario_of
 from winnow.testbed.gate.names import ScenarioNames
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import (
@@ -120,3 +120,18 @@ def test_a_drop_that_the_plan_has_disarmed_catches_nothing_in_its_export() -> No
     exported = scenario_of(result)[0].selector
     assert DROP.selector and selects(DROP.selector, claim)
     assert exported and not selects(exported, claim)
+
+
+def test_the_last_master_is_known_though_no_line_had_named_it() -> None:
+    down, pause = Line("switch-down", switch=1), Line("controller-pause", replica=0)
+    header = replace(_trace("replay").header, target=Target(replicas=3))
+    lines, part = _by_their_roles([Cue(down, 0, master=0), Cue(pause, 1)], header, has_leader=True)
+    assert (lines[1].replica, part and part.replica) == (0, 0)
+
+    masters = iter([2, None])
+    network = SimpleNamespace(leading_replica=lambda: next(masters))
+    machines = [SimpleNamespace(number=it, is_alive=True) for it in range(3)]
+    names = ScenarioNames()
+    names.testbed = cast(Any, SimpleNamespace(replicas=machines, network=network, target=Target()))
+    names.look_around(Cue(down))
+    assert names.number_of("master") == 2

@@ -207,6 +207,7 @@ class _RoleNamer:
                     rename = partial(namer._role, cue.role, cue.leader, False)
                     orderings[index][place] = renamed_ordering(each, rename)
             master = cue.master
+            self._last_master = self._last_master if master is None else master
         return [
             replace(
                 line,

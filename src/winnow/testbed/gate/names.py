@@ -34,11 +34,9 @@ class ScenarioNames:
         return self.number_of
 
     def look_around(self, cue: Cue) -> None:
-        """Does nothing.
-
-        A replay uses this call to note which replica leads before an input waits, but in a
-        hand-written scenario a name such as "master" is looked up only when it is used.
-        """
+        """Notes the master, which stands in if this input leaves the switches without one."""
+        if (master := self.testbed.network.leading_replica()) is not None:
+            self._last_master = master
 
     def take(self, cue: Cue) -> Line:
         line = renamed_line(cue.line, self.number_of)
