@@ -10,4 +10,4 @@
 
 **Test.** `test_a_muted_bugs_replays_excuse_no_other_crash` and `test_regress_does_not_pass_a_build_that_breaks_otherwise_in_a_closed_bugs_original`, in `tests/cli/farm/test_a_teams_week.py`.
 
-**Cost.** A build that has an unlisted bug which only a variation of some result meets is unjudged until that log is submitted. Violations in replays of upgrades, and of other projects' traces, are not counted, since they may not be this build's.
+**Cost.** A build that has an unlisted bug which only a variation of some result meets is unjudged until that log is submitted. Violations in replays of upgrades, and of other projects' traces, are not counted, since they may not be this build's. Nor is one that only the recorded target forbids.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_repeated_command_takes_no_fix_back`, `test_only_a_build_that_is_known_to_follow_the_fix_reopens_a_bug`, `test_an_old_trace_or_an_old_build_cannot_reopen_a_fixed_bug` and `test_a_look_alike_that_a_user_has_split_off_and_muted_does_not_reopen_the_first`.
 
-An independent check of this fix found that `winnow fixed --current` no longer reopened a bug that it had reproduced. That is mended: `test_a_bug_is_back_if_a_check_finds_it_in_a_build_that_is_called_current`.
+An independent check of this fix found that `winnow fixed --current` no longer reopened a bug that it had reproduced, and that a rollback made earlier failures of its build count as returns. Both are mended: `test_a_bug_is_back_if_a_check_finds_it_in_a_build_that_is_called_current` and `test_a_rollback_brings_a_bug_back_once_and_leaves_its_past_alone`.
 
 **Cost.** A rollback needs a night with a new key. A true return that only a campaign or a trace has shown, in a build that is labelled by its commit, reopens the bug at the next night.

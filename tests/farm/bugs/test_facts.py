@@ -23,13 +23,14 @@ from winnow.farm.intake.shapes import NightRequest
 from winnow.farm.model.jobs import CHECK_WITHIN_S, NightTerms
 from winnow.farm.nights.leading import Nights
 from winnow.farm.rechecks import known_bugs
-from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.farm_replays import FarmReplays, _is_forbidden_by
 from winnow.farm.records.catalog import Catalog
 from winnow.fixes.checking import Assurance
 from winnow.fixes.reports import FixReport
 from winnow.night.book import Book, pack
 from winnow.trace.targets.build import build_of, git_commit_of
 from winnow.trace.targets.target import Target
+from winnow.trace.violation import Violation, Witness
 
 # ruff: noqa: F811
 
@@ -169,6 +170,43 @@ def test_a_bug_is_back_if_a_check_finds_it_in_a_build_that_is_called_current(
     digest = build_of(build(label, "a1")).digest
     check = CheckRequest("still-there", label, "", digest, is_current=True)
     assert project.client.note_check(job, check, jobs=[job]).state == "came-back"
+
+
+@pytest.mark.parametrize("is_before_the_night", [False, True])
+def test_a_look_alike_that_takes_the_place_of_a_reported_bug_is_news(
+    project: Project, is_before_the_night: bool
+) -> None:
+    project.fail(first := build("v1", "a1"), "a1")
+    project.run_its_course(project.check(project.begin(first)))
+    second = build("v2", "a2")
+    if is_before_the_night:
+        project.fail(second, "a2")
+    night = project.check(project.begin(second, "new"))
+    project.fail(second, "a2")
+    assert project.end(project.check(night)).alarms
+
+
+def test_a_rollback_brings_a_bug_back_once_and_leaves_its_past_alone(project: Project) -> None:
+    job = project.fail(V1, "a1")
+    project.night(second := build("v2"))
+    project.fail(V1, "a1")
+    for target in (build("v3"), V1):
+        project.night(target)
+    events = [each.event for each in project.restarted().sorter.news()]
+    assert (events, project.bug(job).fixed_build) == (
+        ["new-bug", "fixed", "came-back"],
+        build_of(second),
+    )
+
+
+@pytest.mark.parametrize("never", ["WARNING", "CRITICAL"])
+def test_a_line_that_only_the_recorded_target_forbids_is_not_held_against_a_build(
+    never: str,
+) -> None:
+    line = Witness("forbidden", "WARNING: slow", "it has logged", patterns=("WARNING",))
+    target = replace(V1, check=replace(V1.check, never=(never,)))
+    violation = Violation(target.check.names[-1], (line,))
+    assert _is_forbidden_by(target, violation) == (never == "WARNING")
 
 
 def test_a_fix_on_a_branch_does_not_come_back_in_the_main_line(project: Project) -> None:

@@ -232,7 +232,9 @@ class Team:
         assert alarms <= {bug.bug for bug in present}, "a build is blamed for a bug that it lacks"
         baseline, may_fail = night.version.baseline or set(), False
         for bug, jobs in present.items():
-            is_back = not night.closed.isdisjoint(jobs)
+            back_in = bug.back_build and self._version_of(bug.back_build)
+            is_back_here = bug.was_closed and back_in is night.version
+            is_back = is_back_here or not night.closed.isdisjoint(jobs)
             must_fail = night.fail_on == "any" or is_back or baseline.isdisjoint(jobs)
             # The oracle does not say which of a regrouped bug's ids and past are its own.
             is_open_question = night.fail_on == "new" and not self.of_unclear_age.isdisjoint(jobs)

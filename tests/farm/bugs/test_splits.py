@@ -291,7 +291,7 @@ def test_the_mute_of_a_fixed_bug_hides_no_other_trigger_from_a_night_that_wants_
     project.client.edit(project.fail(V1, "a1"), BugEdit(muted="it can wait"))
     assert is_clean(project.night(build("v2"), "new"))
     new = project.fail(later := build("v3", "a2"), "a2")
-    assert _complaint_about(project, new) in project.night(later, "new").complaints
+    assert project.night(later, "new").alarms == (project.bug(new).bug,)
 
 
 @pytest.mark.parametrize("is_muted", [False, True])

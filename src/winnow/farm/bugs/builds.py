@@ -58,10 +58,10 @@ class Builds:
     def appeared_unix_s(self, build: Build) -> float:
         return self._appeared_unix_s[identity_of(build)]
 
-    def last_night_unix_s(self, build: Build) -> float:
-        """When a night last made it the current build. It is 0 if none has."""
-        nights = self._nights.get(build.digest)
-        return self._stored_unix_s[nights[-1]] if nights else 0.0
+    def last_night_unix_s(self, build: Build, by_unix_s: float) -> float:
+        """When a night had last made it the current build, by that time. It is 0 if none had."""
+        begun = (self._stored_unix_s[at] for at in self._nights.get(build.digest, ()))
+        return max((each for each in begun if each <= by_unix_s), default=0.0)
 
     def first_night_unix_s(self, projects: Iterable[str]) -> float:
         return min(self._first_night_unix_s.get(each, math.inf) for each in projects)

@@ -90,7 +90,7 @@ class Sorter:
         self._pile_of: dict[str, str] = {}
         self.facts = BuildFacts(self._pile_of)
         self._notes = Notes()
-        self._decided_unix_s = 0.0  # the time of the latest check or merge
+        self._decided_unix_s = 0.0  # the time of the latest check, merge or night
         self._splits = Splits()
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
@@ -183,7 +183,8 @@ class Sorter:
         self.facts.take_entry(entry, piles)
         self._notes.take_entry(entry, piles)
         self.mutes.take_entry(entry)
-        if isinstance(decision, records.Checked | records.Merged):
+        is_a_night = isinstance(decision, records.Stored) and decision.is_nights
+        if isinstance(decision, records.Checked | records.Merged) or is_a_night:
             self._decided_unix_s = max(self._decided_unix_s, entry.unix_s)
         # Each night makes a check for each known bug, so only what may have changed is summed anew.
         self._summaries.pop(bug, None)
@@ -584,8 +585,8 @@ class Sorter:
     def _adds_nothing(self, failure: Failure, earlier: Failure) -> bool:
         """Whether a failure cannot change the state of a bug that has the `earlier` one.
 
-        That is so if both are of one build, and the earlier came after every check and merge.
-        Whatever fix this one could undo, the earlier has then undone already.
+        That is so if both are of one build, and the earlier came after every check, merge and
+        night. Whatever fix this one could undo, the earlier has then undone already.
         """
         is_recent = min(earlier.submitted_unix_s, earlier.recorded_unix_s) > self._decided_unix_s
         ran = attrgetter("build", "is_of_an_upgrade")

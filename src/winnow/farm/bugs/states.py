@@ -20,6 +20,7 @@ A pass counts for nothing if its build is older than every build that has shown 
 the one in which it has come back.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
@@ -280,7 +281,8 @@ class _Course:
             return None if seen.is_of_an_upgrade else True
         if seen.is_current and fix.closes and fix.is_named:
             return True
-        night_unix_s = builds.last_night_unix_s(build)
+        # Earlier releases let a rollback count for the failures before it too.
+        night_unix_s = builds.last_night_unix_s(build, seen.unix_s if fix.is_named else math.inf)
         if (
             min(seen.recorded_unix_s, max(builds.appeared_unix_s(build), night_unix_s))
             <= fix.unix_s

@@ -8,8 +8,8 @@ the night is created, and is stored with it. Any other bug is new, even if a bra
     that night is retried under another key   it has the same baseline, so the bug is new again
     Wednesday's night is on v3                the retry has reported the bug, so it is not new
 
-A bug that had been closed before the night began is news whatever the baseline has. Nothing that
-happens to a bug's state after that moment makes it any newer or older.
+A bug that had been closed before the night began is news whatever the baseline has, and so is one
+that has come back in the night's own build. No other build makes a bug any newer or older.
 """
 
 import math
@@ -55,14 +55,18 @@ def baseline_of(night: Job, bugs: Sequence[Bug]) -> Baseline:
     return night.night.baseline or Baseline(night.submitted_unix_s, ids_of(bugs))
 
 
-def as_news(bugs: Sequence[Bug], baseline: Baseline, began_unix_s: float) -> list[Bug]:
-    """Gives each bug the state that it has for a night which began at that time."""
+def as_news(bugs: Sequence[Bug], baseline: Baseline, night: Job) -> list[Bug]:
+    """Gives each bug the state that it has for this night."""
     known = {*baseline.bugs}
 
     def state_of(bug: Bug) -> BugState:
         if bug.muted:
             return "muted"
-        if bug.state == "unsorted" or (bug.closed_unix_s or math.inf) <= began_unix_s:
+        was_closed = (bug.closed_unix_s or math.inf) <= night.submitted_unix_s
+        is_back_here = (
+            bug.back_build and night.build and bug.back_build.digest == night.build.digest
+        )
+        if bug.state == "unsorted" or was_closed or (bug.was_closed and is_back_here):
             return "new" if bug.state == "ongoing" else bug.state
         listed_unix_s = max(bug.listed_unix_s or bug.first_unix_s, bug.split_unix_s or 0)
         is_known = not known.isdisjoint((bug.bug, *bug.merged, *bug.split_from))

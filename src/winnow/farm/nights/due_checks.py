@@ -3,7 +3,7 @@
 That follows from the night's record and the facts about its build, so any coordinator can carry on.
 
     a bug of the night's project            is replayed until all that it has is clean on this build
-    ... that was seen in this build         needs no replay, unless it is listed as fixed
+    ... that was seen in this build         needs no replay, unless it is fixed or has several roads
     ... that came with a newer build        is replayed, but that cannot pass for its fix
     one of the project's former names       is replayed, and its state is left alone
     one that the night has found, in the    is bisected over the earlier builds
@@ -57,6 +57,8 @@ def _needs_of(bug: Bug, night: Job, sorter: Sorter) -> str:
     is_asked = bug.bug in checks.was_fixed or bug.bug in terms.untold or bug.bug in terms.in_doubt
     if sorter.was_seen_in(bug.bug, night.build):
         is_asked |= bug.state == "fixed" and not checks.is_repeated
+        # The build may have fixed one road and brought in another, which is then a new bug.
+        is_asked |= bug.shapes > 1 and _may_fix(bug, night, sorter)
     elif needs := sorter.unmet_needs(bug.bug, night.build, began_unix_s, began_unix_s):
         return needs
     else:  # an overlapping night's replays have cleared this build, and may not have closed the bug

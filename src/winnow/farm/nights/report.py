@@ -48,7 +48,7 @@ def report_on(
     for failure, count in found.items():
         if bug_id := sorter.bug_of(failure):
             times[bug_id] += count
-    known = as_news(listed, baseline_of(job, listed), job.submitted_unix_s)
+    known = as_news(listed, baseline_of(job, listed), job)
     runs = list(catalog.jobs(part_of=job.job, kind="campaign"))
     account, tally = _account_of(job, runs), tally_runs(catalog, [job, *runs])
     outcomes = _outcomes_of(account, coverage, tally)

@@ -124,7 +124,7 @@ class FarmReplays:
         """
         if recorded.upgrade_from or not is_one_project(recorded, build):
             return
-        for violation in (it for it in _others_in(attempt) if it.invariant in build.check.names):
+        for violation in (it for it in _others_in(attempt) if _is_forbidden_by(build, it)):
             groups = tuple(group_of(each.filed_under, violation) for each in (build, recorded))
             if groups[0] not in self.met:
                 rows = self._client.history(self._job_of[attempt.run_id]).attempts
@@ -381,6 +381,13 @@ class FarmReplays:
                 waiting.insert(len(waiting) if job.state == "running" else 0, (key, job))
                 time.sleep(pause_s)
                 pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+
+def _is_forbidden_by(build: Target, violation: Violation) -> bool:
+    """A replay is judged as its recording was, and the build's own target may allow more."""
+    patterns = {*violation.witnesses[0].patterns}
+    is_allowed_line = bool(patterns) and patterns.isdisjoint(build.check.never or ())
+    return violation.invariant in build.check.names and not is_allowed_line
 
 
 def _others_in(attempt: Attempt) -> tuple[Violation, ...]:
