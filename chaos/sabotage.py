@@ -123,7 +123,7 @@ SABOTAGES = {
         _CALM * 4,
         (
             Edit(
-                "farm/bugs/states.py",
+                "farm/bugs/notes.py",
                 "case records.Edited(bug, edit):",
                 "case records.Edited(bug, edit) if 0:",
             ),
@@ -132,13 +132,13 @@ SABOTAGES = {
     "any-failure-reopens-a-bug": Sabotage(
         "fixed-bugs-stay-fixed",
         ("fail-after-a-fix",),
-        (Edit("farm/bugs/states.py", " and self._reopens(event, fix)", ""),),
+        (Edit("farm/bugs/states.py", "if True not in answers:", "if not answers:"),),
         "--nights",
     ),
     "only-the-last-build-is-listed": Sabotage(
         "builds-are-kept",
         _CALM * 2,
-        (Edit("farm/bugs/states.py", "self.stored.append(stored)", "self.stored = [stored]"),),
+        (Edit("farm/bugs/builds.py", "self.stored.append(stored)", "self.stored = [stored]"),),
     ),
     "a-night-books-a-run-twice": Sabotage(
         "nights-add-up",
