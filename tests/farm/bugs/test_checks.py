@@ -129,7 +129,7 @@ def test_checks_that_are_under_way_get_the_time_that_a_loss_has_added(
 
     monkeypatch.setattr(known_bugs, "check_build", check_build)
     assert _findings(project, project.check(night)) == ["gone"]
-    assert MAKE_UP_S - 30 < added_s[0] < MAKE_UP_S + 30
+    assert MAKE_UP_S - 30 < added_s[0] < MAKE_UP_S + 5  # it includes a request's latency
 
 
 def test_a_repeated_night_keeps_its_verdict_until_the_later_bugs_have_been_replayed(

@@ -9,6 +9,7 @@ from bench.farm.standin import standin_trace
 from tests.farm.bugs.failures import failure
 from tests.farm.bugs.project import Project, build, is_clean, project  # noqa: F401 (a fixture)
 from tests.farm.simulation.test_setbacks import PLANTED
+from tests.open_bugs import open_bug
 from winnow.farm.bugs.records import ReplayRequest
 from winnow.farm.client import Client
 from winnow.farm.model.jobs import NightTerms
@@ -137,6 +138,15 @@ def test_a_build_with_another_digest_is_taken_for_a_retry_only_by_its_commit_or_
     project.run_its_course(first)
     terms = NightTerms("new", present=(bug,), commit=commits[1])
     assert bool(project.end(project.start(build(label, "a1", "again"), terms)).alarms) == is_new
+
+
+@open_bug("outside git, nothing tells a retry that has built anew from the next night's build")
+def test_a_retry_with_another_digest_and_a_constant_label_fails_too(project: Project) -> None:
+    first = project.start(tonight := build("main", "a1"), NightTerms("new"))
+    bug = project.bug(project.fail(tonight, "a1")).bug
+    project.run_its_course(first)
+    retry = project.start(build("main", "a1", "again"), NightTerms("new", present=(bug,)))
+    assert project.end(retry).alarms
 
 
 def test_a_retry_answers_alike_though_a_later_build_has_had_its_night(project: Project) -> None:

@@ -74,7 +74,7 @@ def test_a_fix_closes_no_failure_whose_trace_was_deleted(project: Project) -> No
     first, _, deleted = (project.fail(V1, "a1", it) for it in (False, False, True))
     project.delete_trace_of(deleted)
     assert not is_clean(project.night(v2 := build("v2")))
-    assert project.bug(deleted).state != "fixed"
+    assert (project.bug(first).state, project.bug(deleted).state) == ("fixed", "new")
     assert not is_clean(project.night(v2))
     assert (project.bug(first).state, project.bug(deleted).state) == ("fixed", "new")
     project.client.edit(deleted, BugEdit(muted="nothing is left of it"))
@@ -302,7 +302,9 @@ def test_the_mute_of_a_trigger_that_was_split_off_covers_its_later_results(
     made = project.client.split(common, [project.fail(V1, "a2")])
     project.client.edit(made.bug, BugEdit(muted="so can this" * is_muted))
     later = project.fail(V1, "a2")
-    assert project.bug(later).bug == made.bug and is_clean(project.night(V1)) == is_muted
+    verdict = project.night(V1)
+    assert project.bug(later).bug == made.bug and is_clean(verdict) == is_muted
+    assert verdict.alarms == (() if is_muted else (made.bug,))
 
 
 def test_a_title_hides_neither_the_fix_nor_the_return_of_a_later_look_alike(

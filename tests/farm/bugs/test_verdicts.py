@@ -84,8 +84,10 @@ def test_a_bug_that_opens_during_a_night_must_be_replayed_on_its_build_too(
     assert (is_clean(verdict), bool(verdict.alarms)) == (replays == "clean", replays == "failing")
     if replays == "failing":  # what the night has seen is a fact about its build
         assert build_of(tonight).digest in project.client.bug(later).seen_in
+        states = {"listed and fixed": "fixed", "merged": "came-back"}
+        assert project.bug(later).state == states.get(change, "new")
         assert not project.bug(later).is_closed
-    elif change.startswith("listed"):  # this build may never have had it
+    elif change.startswith("listed") or replays == "none":  # this build may never have had it
         assert project.bug(later) == listed
     else:
         assert project.bug(later).is_closed == (change == "reopened" or replays == "clean")
