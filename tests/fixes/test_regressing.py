@@ -134,7 +134,7 @@ def test_the_bugs_of_other_controllers_take_no_time_from_an_original(
         return {}
 
     monkeypatch.setattr(regress, "connect", lambda: farm)
-    monkeypatch.setattr(regress, "_fixed_bugs", lambda _: bugs)
+    monkeypatch.setattr(regress, "_fixed_bugs", lambda *_: bugs)
     monkeypatch.setattr(regress, "_traces_of", lambda *_: ({}, {}))
     monkeypatch.setattr(clearing, "check_bugs", lambda *_: {"bug": FixReport("fixed", "")})
     monkeypatch.setattr(regress, "_shown_all_the_same", use_up_the_time)
