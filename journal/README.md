@@ -1092,3 +1092,4 @@ One file for each bug: how it showed, who found it, what caused it, how it was f
 - [Putting a lost trace back gave it to the operator's team](bugs/putting-back-gave-a-trace-to-the-operators-team.md)
 - [`--reclaim` took traces from a bucket after the server was put back to a snapshot](bugs/reclaiming-took-traces-that-outlived-a-reverted-ledger.md)
 - [The last master was forgotten while no switch had one](bugs/the-last-master-was-forgotten.md)
+- [The page of jobs failed if it had a search](bugs/the-list-of-jobs-failed.md)
