@@ -132,7 +132,7 @@ async def test_a_trace_that_a_ledger_acknowledged_before_it_was_taken_back_is_no
     assert await _get(rig, forgotten) == a_trace(1)
 
 
-async def test_no_blob_is_deleted_that_a_lost_ledger_had_acknowledged(rig: Rig, tmp_path: Path) -> None:
+async def test_a_blob_that_a_lost_ledger_acknowledged_stays(rig: Rig, tmp_path: Path) -> None:
     trace = (await submit(rig, a_trace(0), "key")).trace
     await rig.kill(*rig.stores)
     for store in rig.stores:
