@@ -10,6 +10,6 @@
 
 A restore also left out a slim log's shared files if those had once been reclaimed, and were saved again later. It chose what to skip before it had read the logs, and now reads them first.
 
-**Test.** `tests/farm/operate/test_reclaim.py`: `test_no_blob_is_deleted_that_a_lost_ledger_had_acknowledged`, `test_a_log_that_a_worker_saves_again_as_it_is_reclaimed_keeps_its_copies`, `test_a_restore_brings_the_files_of_a_slim_log_that_were_once_reclaimed`, and the first test, whose junk now includes a pack.
+**Test.** `tests/farm/operate/test_reclaim.py`: `test_a_blob_that_a_lost_ledger_acknowledged_stays`, `test_a_log_that_a_worker_saves_again_as_it_is_reclaimed_keeps_its_copies`, `test_a_restore_brings_the_files_of_a_slim_log_that_were_once_reclaimed`, and the first test, whose junk now includes a pack.
 
 **Cost.** Each coordinator lists the blobs once after an upgrade or a restore. Junk from before then stays for good. Each run asks every store about each unclaimed blob.
